@@ -12,4 +12,4 @@
 
 **Cost.** After an agent's restart of over 2 s, its healthy replicas are listed two commits later than they were.
 
-**Left.** A server that hears of the host only from its peers does not know that the agent is new.
+**Later.** [RHI-1](RHI-1.md) closed two gaps in this.

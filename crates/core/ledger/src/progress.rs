@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, TaskId};
+use tailbound_model::{Incarnation, JobId, TaskId};
 use tailbound_wire::Phase;
 
 use crate::{
@@ -51,6 +51,8 @@ pub struct Track {
     pub is_move: bool,
     /// The registration of the agent that last started it.
     agent: u64,
+    /// The start of the agent that last said how it is.
+    reporter: Option<Incarnation>,
 }
 
 /// The past of one service's rollout.
@@ -199,6 +201,17 @@ impl Ledger {
 
     pub(crate) fn course_mut(&mut self, job: JobId) -> &mut Course {
         self.added.progress.courses.entry(job).or_default()
+    }
+
+    /// Whether the task's phase comes from its host's present agent. If not, a reboot may have ended it.
+    pub fn is_reported(&self, task: &Task) -> bool {
+        self.track(task).reporter == Some(self.host(task.host).hello.incarnation)
+    }
+
+    pub(crate) fn note_reporter(&mut self, task: &Task) {
+        if !task.batch {
+            self.track_mut(task.id).reporter = Some(self.host(task.host).hello.incarnation);
+        }
     }
 
     /// Notes what its host now says of `task`, which is still as it was before.

@@ -31,8 +31,9 @@ impl Withdrawals {
 }
 
 impl<'a> Survey<'a> {
-    /// Withdraws the endpoints of absent hosts, as far as each service can spare them.
-    pub fn withdrawals(&self, absences: &Absences) -> Withdrawals {
+    /// Withdraws the endpoints of absent hosts, as far as each service can spare them. On a host that
+    /// is `back`, that is only those of which its agent has not spoken.
+    pub fn withdrawals(&self, absences: &Absences, back: &BTreeSet<HostId>) -> Withdrawals {
         let hosts = absences.keys().filter_map(|name| self.ledger.host_named(name.as_str()));
         let all = (0..self.ledger.host_slots()).map(|id| self.ledger.host(HostId(id)));
         let hosts = hosts.chain(all.filter(|host| self.is_lost_to_others(host)));
@@ -40,33 +41,35 @@ impl<'a> Survey<'a> {
         let jobs: BTreeSet<JobId> = tasks.map(|task| task.job).collect();
         let mut withdrawals = Withdrawals::default();
         for job in jobs.into_iter().filter_map(|id| self.ledger.job(id)) {
-            self.withdraw(job, absences, &mut withdrawals);
+            self.withdraw(job, absences, back, &mut withdrawals);
         }
         withdrawals
     }
 
-    /// Prolongs each absence of `before` until the ledger knows what its host now runs, since a host that
-    /// returns may have rebooted. `heard` gives the start of a host's agent that this server hears.
+    /// Prolongs each absence of `before` until the ledger knows what has become of its host's endpoints, since
+    /// a host that returns may have rebooted. `heard` gives the start of its agent that this server or a peer hears.
+    /// Returns those that are back: their agents have registered, but have yet to speak of some endpoint.
     pub fn prolong(
         &self,
         before: &Absences,
         absences: &mut Absences,
         heard: impl Fn(&HostName) -> Option<Incarnation>,
-    ) {
+    ) -> BTreeSet<HostId> {
+        let mut back = BTreeSet::new();
         for (name, absence) in before.iter().filter(|(_, absence)| **absence != Absence::Over) {
             if matches!(absences.get(name), None | Some(Absence::Over))
                 && let Some(host) = self.ledger.host_named(name.as_str())
                 && let Some(start) = heard(name)
-                && !(start == host.hello.incarnation && self.has_reported(host))
             {
-                absences.insert(name.clone(), *absence);
+                let is_registered = start == host.hello.incarnation;
+                let mut ready = host.tasks.values().filter(|task| !task.batch && task.was_ready());
+                if !(is_registered && ready.all(|task| self.ledger.is_reported(task))) {
+                    absences.insert(name.clone(), *absence);
+                    back.extend(is_registered.then_some(host.id));
+                }
             }
         }
-    }
-
-    /// An agent's first report has every task that it found. One that found none may have nothing to report.
-    fn has_reported(&self, host: &Host) -> bool {
-        host.report_sequence > 0 || self.view(host).is_some_and(|it| it.digest.awaited_report == 0)
+        back
     }
 
     /// Whether a leader has given up a host that this server hears.
@@ -74,10 +77,17 @@ impl<'a> Survey<'a> {
         host.standing == Standing::Lost && self.fresh(host).is_some()
     }
 
-    fn withdraw(&self, job: &'a Job, absences: &Absences, out: &mut Withdrawals) {
+    fn withdraw(
+        &self,
+        job: &'a Job,
+        absences: &Absences,
+        back: &BTreeSet<HostId>,
+        out: &mut Withdrawals,
+    ) {
         let (mut heard, mut unclear, mut dead) = (Vec::new(), Vec::new(), Vec::new());
         for replica in self.ledger.tasks_of(job).filter(|(task, _)| task.was_ready()) {
-            match (replica.1.standing, absences.get(replica.1.name())) {
+            let is_back = back.contains(&replica.1.id) && self.ledger.is_reported(replica.0);
+            match (replica.1.standing, absences.get(replica.1.name()).filter(|_| !is_back)) {
                 (Standing::Present, None | Some(Absence::Over)) => heard.push(replica),
                 (Standing::Present, Some(Absence::Own)) => dead.push(replica),
                 (_, Some(Absence::Unclear | Absence::Over)) => unclear.push(replica),

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, Mono};
+use tailbound_model::{HostName, Incarnation, Mono};
 use tailbound_wire::{Absence, Absences};
 
 use crate::{HOST_PATIENCE, LinkId};
@@ -29,6 +29,8 @@ pub struct Hearsay {
     pub silence: Duration,
     /// Whether the silence is known to be the host's own.
     pub is_own: bool,
+    /// The start of its agent, if that is heard now.
+    pub start: Option<Incarnation>,
 }
 
 #[derive(Debug)]
@@ -39,6 +41,8 @@ struct Host {
     /// When a peer last heard it, and when the peers last answered about it.
     hearsay: Option<Mono>,
     asked: Mono,
+    /// The start of its agent that the peer heard.
+    told_start: Option<Incarnation>,
     /// It was lost before this replica heard of it, so that only a peer can say that it may be serving.
     was_lost: bool,
     can_move: bool,
@@ -55,6 +59,7 @@ impl Host {
             link,
             hearsay: None,
             asked: Mono(0),
+            told_start: None,
             was_lost: false,
             can_move: false,
             via: None,
@@ -161,10 +166,16 @@ impl Hearing {
     }
 
     /// For a peer: when this replica itself last heard the host, or if it never has, what it was told.
-    pub fn hearsay(&self, now: Mono, name: &HostName) -> Option<Hearsay> {
+    pub(super) fn hearsay(&self, now: Mono, name: &HostName) -> Option<Hearsay> {
         let host = self.hosts.get(name)?;
         let heard = host.link.map(|_| host.heard).or(host.hearsay)?;
-        Some(Hearsay { silence: now.since(heard), is_own: host.is_own_absence() })
+        Some(Hearsay { silence: now.since(heard), is_own: host.is_own_absence(), start: None })
+    }
+
+    /// The start of the host's agent that a peer hears now, if any.
+    pub(super) fn told_start(&self, now: Mono, name: &HostName) -> Option<Incarnation> {
+        let host = self.hosts.get(name)?;
+        host.told_start.filter(|_| host.hearsay.is_some_and(|at| now.since(at) < SILENT_AFTER))
     }
 
     /// Takes a peer's answer to a question that was sent at `asked`.
@@ -174,7 +185,9 @@ impl Hearing {
             // Its verdict so far was a guess.
             host.absence = None;
         }
-        host.hearsay = host.hearsay.max(Some(asked - told.silence));
+        if host.hearsay <= Some(asked - told.silence) {
+            (host.hearsay, host.told_start) = (Some(asked - told.silence), told.start);
+        }
         if told.silence < USUAL_GAP {
             host.absence = host.absence.map(|(_, at)| (Absence::Over, at));
         } else if told.is_own && asked.since(host.alive()) >= SILENT_AFTER {

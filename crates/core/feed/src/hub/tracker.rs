@@ -5,7 +5,7 @@ use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 use tailbound_model::{HostName, Incarnation, Mono, Version};
 use tailbound_wire::{Assignment, Digest, Hello, Report};
 
-use super::hearing::{Hearing, SILENT_AFTER};
+use super::hearing::{Hearing, Hearsay, SILENT_AFTER};
 use crate::{AssignmentDiff, Down, Echo, FromHost, LinkId, TimeAnswer, ToHost};
 
 /// An assignment sent more recently than this may still be on its way.
@@ -169,10 +169,16 @@ impl Tracker {
         self.out.push((link, Down::Host(name.clone(), new.incarnation, message)));
     }
 
-    /// The start of the host's agent that this replica hears now, if any.
+    /// The start of the host's agent that this replica hears now, or else a peer.
     pub fn heard_start(&self, now: Mono, name: &HostName) -> Option<Incarnation> {
-        let (_, start, at) = self.hosts.get(name)?.route?;
-        (now.since(at) < SILENT_AFTER).then_some(start)
+        let route = self.hosts.get(name).and_then(|host| host.route);
+        let heard = route.filter(|(_, _, at)| now.since(*at) < SILENT_AFTER);
+        heard.map(|(_, start, _)| start).or_else(|| self.hearing.told_start(now, name))
+    }
+
+    /// What to tell a peer that does not hear the host.
+    pub fn hearsay(&self, now: Mono, name: &HostName) -> Option<Hearsay> {
+        Some(Hearsay { start: self.heard_start(now, name), ..self.hearing.hearsay(now, name)? })
     }
 
     /// Withdraws a host's assignment. If the host is still there, it is asked for a new Hello.
@@ -200,5 +206,27 @@ impl Tracker {
     /// What should go down now.
     pub fn poll(&mut self) -> Vec<(LinkId, Down)> {
         mem::take(&mut self.out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_that_does_not_hear_a_host_learns_from_a_peer_which_agent_it_has() {
+        let [mut deaf, mut peer] = [1, 2].map(|replica| Tracker::new(Incarnation(replica)));
+        let (name, now): (HostName, _) = ("h1".parse().unwrap(), Mono(60_000_000_000));
+        deaf.handle_host(
+            Mono(0),
+            LinkId(0),
+            (name.clone(), Incarnation(7)),
+            FromHost::AskTime(now),
+        );
+        peer.handle_host(now, LinkId(0), (name.clone(), Incarnation(8)), FromHost::AskTime(now));
+        assert_eq!(deaf.heard_start(now, &name), None);
+        deaf.hearing.handle_hearsay(now, &name, peer.hearsay(now, &name).unwrap());
+        assert_eq!(deaf.heard_start(now, &name), Some(Incarnation(8)));
+        assert_eq!(deaf.heard_start(now + SILENT_AFTER, &name), None);
     }
 }

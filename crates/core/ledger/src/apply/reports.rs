@@ -34,6 +34,7 @@ impl Ledger {
 
     fn status(&mut self, host: HostId, status: &TaskStatus) {
         let Some(task) = self.host(host).tasks.get(&status.task).cloned() else { return };
+        self.note_reporter(&task);
         let (phase, restarts) = (&status.phase, status.restarts);
         let unchanged = task.phase.as_ref() == Some(phase) && task.restarts == restarts;
         if unchanged || matches!(task.intent, Intent::Wait(_)) {

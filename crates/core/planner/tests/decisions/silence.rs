@@ -4,7 +4,10 @@ use tailbound_ledger::Change;
 use tailbound_model::Incarnation;
 use tailbound_wire::{Absence, Absences, ErrorBudget, Hello};
 
-use crate::world::{BREACHED, HEALTHY, Program, World};
+use crate::{
+    turns::tell,
+    world::{BREACHED, HEALTHY, Program, World},
+};
 
 const LIGHT: Program = Program { cores: 0.01, requests: 100, tail: 0.05, worst: 0.1, ..HEALTHY };
 /// Its one thread is most of the way to its limit.
@@ -23,7 +26,7 @@ fn serving(hosts: u32, replicas: u32, program: Program, more: &str) -> World {
 fn listed(world: &World, silent: usize, absence: Absence) -> usize {
     let tasks = || world.ledger.tasks_of(world.job("web"));
     let absences = tasks().take(silent).map(|(_, host)| (host.name().clone(), absence)).collect();
-    let withdrawals = world.survey().withdrawals(&absences);
+    let withdrawals = world.survey().withdrawals(&absences, &[].into());
     tasks().filter(|(task, host)| withdrawals.lists(task, host)).count()
 }
 
@@ -73,6 +76,31 @@ fn a_host_that_returns_with_a_new_agent_is_listed_only_once_the_ledger_knows_its
     world.register(1, 4.0, incarnation.0 + 1);
     world.measure("h1");
     assert!(!is_absent(&world, new));
+}
+
+#[test]
+fn a_returning_host_has_each_replica_listed_once_its_new_agent_has_spoken_of_it() {
+    let mut world = serving(3, 6, LIGHT, "");
+    let Hello { host, incarnation, .. } = Hello::clone(&world.host("h1").hello);
+    let tasks = Vec::from_iter(world.host("h1").tasks.values().cloned());
+    assert_eq!(tasks.len(), 2);
+    let new = Incarnation(incarnation.0 + 1);
+    let mut before = Absences::from([(host, Absence::Own)]);
+    let mut look = |world: &World| {
+        let mut now = Absences::new();
+        let back = world.survey().prolong(&before, &mut now, |_| Some(new));
+        let withdrawals = world.survey().withdrawals(&now, &back);
+        before = now;
+        [0, 1].map(|it| withdrawals.lists(&tasks[it], world.host("h1")))
+    };
+    assert_eq!(look(&world), [false, false]);
+    world.register(1, 4.0, new.0);
+    world.measure("h1");
+    assert_eq!(look(&world), [false, false]);
+    tell(&mut world, &tasks[0], true, 0);
+    assert_eq!(look(&world), [true, false]);
+    tell(&mut world, &tasks[1], true, 0);
+    assert_eq!(look(&world), [true, true]);
 }
 
 fn slow_down(world: &mut World, hosts: &[String], requests: u32) {
@@ -134,7 +162,7 @@ fn a_needed_endpoint_is_kept_from_the_very_moment_when_its_host_is_lost() {
     let mut world = serving(1, 1, HEAVY, "");
     let task = world.tasks("web").remove(0);
     let absences = [(world.ledger.host(task.host).name().clone(), Absence::Unclear)];
-    let before = world.survey().withdrawals(&absences.into_iter().collect());
+    let before = world.survey().withdrawals(&absences.into_iter().collect(), &[].into());
     world.commit(Change::SetLost { host: task.host, lost: true });
     assert!(before.lists(&task, world.ledger.host(task.host)));
 }

@@ -62,8 +62,8 @@ impl Shared {
         receiver: Receiver,
     ) -> Broken {
         let silences: Vec<_> = {
-            let (hearing, now) = (&self.urgent.lock().tracker.hearing, clock::now());
-            hosts.iter().map(|host| hearing.hearsay(now, host)).collect()
+            let (tracker, now) = (&self.urgent.lock().tracker, clock::now());
+            hosts.iter().map(|host| tracker.hearsay(now, host)).collect()
         };
         timeout(INTERVAL, sender.send(&silences)).await??;
         until_hang_up(receiver).await

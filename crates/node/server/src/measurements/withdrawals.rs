@@ -65,8 +65,8 @@ async fn look(replica: &Arc<Replica>) {
     let decide = move || {
         let mut absences = server.hub.absences();
         let latest = server.measurements.survey(&server.applied(), |survey| {
-            survey.prolong(&earlier, &mut absences, |host| server.hub.heard_start(host));
-            survey.withdrawals(&absences)
+            let back = survey.prolong(&earlier, &mut absences, |host| server.hub.heard_start(host));
+            survey.withdrawals(&absences, &back)
         });
         (absences, latest)
     };

@@ -60,7 +60,7 @@ fn verdicts_on_a_lone_host(can_move: bool, peer_hears_it: bool) -> Vec<Absence> 
             rig.0.handle_hearsay(
                 now,
                 &name,
-                Hearsay { silence: Duration::from_millis(500), is_own: false },
+                Hearsay { silence: Duration::from_millis(500), is_own: false, start: None },
             );
         }
         rig.0.handle_consulted(now, &asked);
@@ -155,7 +155,7 @@ fn a_replica_that_has_just_started_blames_no_host_that_its_peers_do_not() {
         let mut rig = Rig(Hearing::default(), 1000);
         rig.run(tenths_before_the_answer, 0..1, route);
         let (now, silence) = (Mono(rig.1 * 100_000_000), Duration::from_secs(9));
-        rig.0.handle_hearsay(now, &name, Hearsay { silence, is_own: false });
+        rig.0.handle_hearsay(now, &name, Hearsay { silence, is_own: false, start: None });
         assert_eq!(rig.run(100, 0..1, route), [(3, Absence::Unclear)]);
     }
 }
@@ -166,7 +166,7 @@ fn a_lost_host_that_was_never_heard_is_in_doubt_only_on_a_peers_word() {
     let route = |host| (host != 3).then_some(0);
     rig.0.expect_lost(Mono(rig.1 * 100_000_000), &name);
     assert_eq!(rig.run(40, 0..1, route), []);
-    let told = Hearsay { silence: Duration::from_secs(30), is_own: false };
+    let told = Hearsay { silence: Duration::from_secs(30), is_own: false, start: None };
     rig.0.handle_hearsay(Mono(rig.1 * 100_000_000), &name, told);
     assert_eq!(rig.run(40, 0..1, route), [(3, Absence::Unclear)]);
 }
@@ -191,7 +191,11 @@ fn a_replica_is_deaf_only_if_it_hears_no_host_and_a_peer_hears_some() {
         let mut rig = Rig::new();
         rig.run(90, 0..heard_here, |host| (host < heard_here).then_some(0));
         let (now, silence) = (Mono(rig.1 * 100_000_000), Duration::from_secs(silence));
-        rig.0.handle_hearsay(now, &"h5".parse().unwrap(), Hearsay { silence, is_own: false });
+        rig.0.handle_hearsay(
+            now,
+            &"h5".parse().unwrap(),
+            Hearsay { silence, is_own: false, start: None },
+        );
         assert_eq!(rig.0.is_deaf(now), is_deaf);
     }
 }
