@@ -1,4 +1,4 @@
-# RRE-3: after a power cut, a log that was being read holds a run of NULs
+# RRE-3: after a power cut, a log that was being read held a run of NULs
 
 ## Found by
 
@@ -10,12 +10,24 @@ A model tester, in the fix of [RUN-10](RUN-10.md).
 
 ## Cause
 
-Probably the read's sync: ext4 then records the size of later appends to that block without their data.
+Once a log's last block is on the disk, as after a read's sync, ext4 can commit the size of later appends to that block without their data.
 
 ## Fix
 
-None yet. RUN-10 lost lines, so its fix stays. Trimming NULs off the log's end before the first append after a boot should cure it.
+The agent cuts trailing NULs off a log before it is first read or written after a boot (`logs/mend.rs`). Cutting at the first append would be too late: a follower may have passed them by then.
+It cuts only logs that are marked as having no NUL of the task's own, so no offset that a reader holds is given out again.
+
+Reading the code showed a related fault: a reader stuck for good at a segment whose end the cut had taken, if a later segment existed. It now skips the gap, and is told so.
 
 ## Test
 
-None.
+`power_cut::a_power_cut_leaves_no_nuls_in_a_log_but_those_that_its_task_printed`, seen to fail without the fix.
+`a_reader_gets_past_a_segment_whose_end_was_lost` was not run on the earlier code.
+
+## Cost
+
+One empty file for each task that prints.
+
+## Left
+
+The run stays in the log of a task that has printed a NUL itself, or that an earlier release began. So does one that is not at a segment's end.

@@ -102,6 +102,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         written.context("cannot write to the task folder")?;
     }
 
+    logs::mend_all(&folder);
     let launcher = launcher(&options, host).await?;
     let hello = hello(&options, &launcher, &isolation, &folder);
     let lifecycle = Lifecycle::new(hello.capacity.memory, options.drain_delay);

@@ -19,6 +19,10 @@ pub fn answer(
     limit: u64,
 ) -> io::Result<LogChunk> {
     let logs = folder.logs(task);
+    // The others were mended as the agent started.
+    if !folder.task(task).exists() {
+        super::mend(&logs);
+    }
     let mut chunk = super::read(&logs, from, limit)?;
     let lost = keeper::lost_output(&folder.last_bookmark(task));
     if lost > 0 {

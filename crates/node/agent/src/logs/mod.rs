@@ -4,6 +4,7 @@
 //! after their first byte's offset, so a follower's offset stays good across a rotation.
 
 mod answer;
+mod mend;
 mod redact;
 mod retention;
 
@@ -14,6 +15,8 @@ use std::{
 };
 
 pub use answer::answer;
+use mend::mend;
+pub use mend::mend_all;
 pub use redact::Redactor;
 pub use retention::Retention;
 use tailbound_hierarchy::LogChunk;
@@ -34,6 +37,7 @@ pub fn note_of(lost: u64) -> String {
 pub struct Writer {
     folder: PathBuf,
     open: Option<Segment>,
+    has_nuls: bool,
 }
 
 struct Segment {
@@ -44,7 +48,7 @@ struct Segment {
 
 impl Writer {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, open: None }
+        Self { folder, open: None, has_nuls: false }
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -56,6 +60,10 @@ impl Writer {
             Some(segment) => segment,
             None => self.open_segment(numbered(&self.folder).pop().unwrap_or(0))?,
         };
+        if !self.has_nuls && bytes.contains(&0) {
+            mend::unmark(&self.folder)?;
+            self.has_nuls = true;
+        }
         if segment.length >= SEGMENT_BYTES {
             for start in numbered(&self.folder).iter().rev().skip(SEGMENTS - 1) {
                 fs::remove_file(self.folder.join(start.to_string()))?;
@@ -74,12 +82,16 @@ impl Writer {
         }
         let path = self.folder.join(start.to_string());
         let file = File::options().create(true).append(true).open(path)?;
-        Ok(Segment { length: file.metadata()?.len(), file, start })
+        let length = file.metadata()?.len();
+        if start + length == 0 && !self.has_nuls {
+            mend::mark(&self.folder);
+        }
+        Ok(Segment { length, file, start })
     }
 }
 
 /// Reads up to `limit` bytes from offset `from`, or the last `limit` bytes. They begin later than
-/// `from` if that part has been rotated away.
+/// `from` if that part has been rotated away, or a power cut took the end of a segment.
 pub fn read(folder: &Path, from: Option<u64>, limit: u64) -> io::Result<LogChunk> {
     // Opened first, so that a rotation cannot take a segment away in mid-read.
     let open = |start: u64| Some((start, File::open(folder.join(start.to_string())).ok()?));
@@ -88,7 +100,13 @@ pub fn read(folder: &Path, from: Option<u64>, limit: u64) -> io::Result<LogChunk
         return Ok(LogChunk { from: 0, bytes: Vec::new(), end: 0 });
     };
     let end = newest + last.metadata()?.len();
-    let from = from.unwrap_or(end.saturating_sub(limit)).clamp(*oldest, end);
+    let mut gaps = Vec::new();
+    for ((start, file), (next, _)) in segments.iter().zip(&segments[1..]) {
+        gaps.extend(Some(start + file.metadata()?.len()..*next).filter(|gap| !gap.is_empty()));
+    }
+    let unbroken = gaps.iter().map(|gap| gap.end).rfind(|from| *from < end).unwrap_or(0);
+    let from = from.unwrap_or(end.saturating_sub(limit).max(unbroken)).clamp(*oldest, end);
+    let from = gaps.iter().fold(from, |from, gap| if gap.contains(&from) { gap.end } else { from });
     let mut bytes = Vec::new();
     for (start, mut file) in segments {
         let read = bytes.len() as u64;
@@ -108,6 +126,21 @@ fn size(folder: &Path) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reader_gets_past_a_segment_whose_end_was_lost() {
+        let scratch = tempfile::tempdir().unwrap();
+        mend::mark(scratch.path());
+        for (start, bytes) in [("0", "old\0\0"), ("10", ""), ("20", "new")] {
+            fs::write(scratch.path().join(start), bytes).unwrap();
+        }
+        mend(scratch.path());
+        let chunk = |from, text: &str| LogChunk { from, bytes: text.into(), end: 23 };
+        assert_eq!(read(scratch.path(), Some(0), 99).unwrap(), chunk(0, "old"));
+        for from in [Some(3), Some(10), None] {
+            assert_eq!(read(scratch.path(), from, 99).unwrap(), chunk(20, "new"));
+        }
+    }
 
     #[test]
     fn a_follower_reads_every_byte_once_across_rotations_and_writers() {
