@@ -1,4 +1,4 @@
-# RHO-5: a keeper that is killed during a launch can let the task run twice
+# RHO-5: a keeper that is killed during a launch could let the task run twice
 
 ## Found by
 
@@ -10,12 +10,18 @@ A model tester, retesting [K13](K13.md).
 
 ## Cause
 
-The task gets its go-ahead before the keeper has written its process down, so nobody later knows of it.
+The task got its go-ahead before the keeper had written its process down, so nobody later knew of it.
 
 ## Fix
 
-None. The manual promises a batch task at least once, and allows this repeat. Writing the process down first was weighed: a keeper that died between the two steps would then leave a task that never ran noted as failed, unless the task killed itself in a way that the reaper ignores.
+The keeper writes the process down first. If it dies before the go-ahead, the process reads that file itself, and runs only if it is in it.
+
+Having the process kill itself was weighed: a next keeper that had adopted it by then would count the signal as the task's failure.
 
 ## Test
 
-`tests/known-bugs` keeps its script.
+`failures::a_task_whose_keeper_dies_as_it_writes_the_launch_down_runs_once`, seen to fail without the fix. A unit test in `keeper/spawn.rs` covers a death just after the write.
+
+## Cost
+
+A task starts later by that write, which is not synced.

@@ -1,4 +1,4 @@
-# RHO-6: on a full disk the reaper cannot note an exit
+# RHO-6: on a full disk the reaper could not note an exit
 
 ## Found by
 
@@ -10,12 +10,16 @@ With agent and keeper dead and the disk full, a task that exited with 0 was run 
 
 ## Cause
 
-The note is a new file, with no room set aside.
+The note was a new file, with no room set aside.
 
 ## Fix
 
-None. It takes three faults, and the manual allows the repeat. A spare would cost a write at every launch.
+The keeper makes the note's file at each launch, and the reaper writes over it.
 
 ## Test
 
-`tests/known-bugs` keeps its script.
+`full_disk::a_task_that_ends_on_a_full_disk_with_no_keeper_alive_does_not_run_again`, seen to fail without the fix.
+
+## Cost
+
+One small write at each launch, and one block for each task. It does not help on a file system that never overwrites in place.

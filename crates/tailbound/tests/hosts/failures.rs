@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    time::{Instant, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use rustix::process::{Pid, Signal};
@@ -117,6 +117,24 @@ async fn a_task_that_ends_with_no_keeper_alive_keeps_its_exit_code_and_its_last_
     assert_eq!(logs_with(&cluster, "batch", "").await, "last words\n");
     cluster.client().stop("service").await.unwrap();
     until_dead(parent).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_whose_keeper_dies_as_it_writes_the_launch_down_runs_once() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    scratch.submit(&cluster, "service", "exec sleep 600", "class = 'reserved'").await;
+    let service = ready_task(&cluster, "service").await;
+    let next = work_folder(&service).join(format!("../../private/tasks/{}", service.id.0 + 1));
+    fs::create_dir(&next).unwrap();
+    // The keeper hangs as it opens this, just after it has made the spare.
+    rustix::fs::mkfifoat(rustix::fs::CWD, next.join("run.new"), rustix::fs::Mode::RWXU).unwrap();
+    scratch.submit(&cluster, "once", "echo ran >> $S/runs", "tasks = 1").await;
+    eventually("the launch", async || next.join("run.spare").exists().then_some(())).await;
+    // Time for a task that has its go-ahead to do its work.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    kill(keeper_of(&service)).await;
+    task_in(&cluster, "once", TaskState::Succeeded).await;
+    assert_eq!(scratch.lines("runs"), ["ran"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -346,9 +364,9 @@ async fn a_batch_task_that_saves_after_its_shell_has_gone_is_thawed_by_the_next_
     // The keeper freezes it for most of each cycle, and leaves it as the next agent finds it.
     for _ in 0..4 {
         cluster.kill(HOST).unwrap();
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         cluster.restart(HOST).unwrap();
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
     scratch.touch("go");
     until("saved").await;

@@ -25,6 +25,8 @@ use crate::folder::{self, Folder};
 
 /// How often it looks whether the last output has been taken.
 const OUTPUT_POLL: Duration = Duration::from_millis(100);
+/// More than any note takes.
+const NOTE_BYTES: usize = 128;
 
 /// Starts a keeper, and stays for as long as it or one of its tasks does.
 pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
@@ -66,6 +68,11 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
         std::thread::sleep(OUTPUT_POLL);
     }
     Ok(crate::container::init::code_of(status))
+}
+
+/// Sets room aside for the note of the task's exit, which may come when the disk is full.
+pub fn make_room(folder: &Folder, task: TaskId) {
+    let _may_be_there_already = folder::overwrite(&folder.exit(task), &[0; NOTE_BYTES]);
 }
 
 /// How the task's `process` ended, if a reaper saw that.

@@ -183,19 +183,24 @@ impl Runs {
         let task = launch.key.task;
         let output = output::create(&folder.output(task), launch.user, launch.key.committed)?;
         self.copy_output(task, &launch.secrets, launch.key.committed, false)?;
-        let hold = |pid| {
-            if launch.namespaces && !launch.key.committed {
-                held.borrow_mut().insert(task, (launch.key, launch.attempt, mounts.hold(pid)));
-            }
-        };
+        reaper::make_room(folder, task);
         // A replica whose FIFO fills up stops serving.
         let copy = || {
             let runs = self.0.runs.borrow();
             runs.iter().filter(|(_, it)| it.committed).for_each(|(task, _)| self.drain(*task));
         };
+        let started = self.0.runs.borrow().get(&task).map(|stored| stored.started);
+        let is_written_down = || {
+            let stored = folder::load::<Stored>(&folder.run(task));
+            stored.is_ok_and(|it| Some(it.started) == started && !it.has_exited())
+        };
+        let work = folder.work(task);
         // SAFETY: passed on to the caller.
         let (pid, failure) =
-            unsafe { spawn::fork(launch, isolation, &folder.work(task), &output, hold, copy) }?;
+            unsafe { spawn::fork(launch, isolation, &work, &output, is_written_down, copy) }?;
+        if launch.namespaces && !launch.key.committed {
+            held.borrow_mut().insert(task, (launch.key, launch.attempt, mounts.hold(pid)));
+        }
         let watch = || {
             let process = Identity::of(pid)?;
             let handle = process.open().ok_or_else(io::Error::last_os_error)?;
@@ -205,6 +210,7 @@ impl Runs {
                 stored.process = Some(process);
                 folder::store(&folder.run(task), stored)?;
             }
+            spawn::let_go(&failure);
             spawn_local(self.clone().watch(task, launch.attempt, handle, Some(failure)));
             Ok(())
         };

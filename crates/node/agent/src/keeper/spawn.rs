@@ -6,13 +6,14 @@
 //!
 //! It takes two forks. The first makes a helper, which lets go of the keeper's files, forks the task's
 //! process into its group as another child of the keeper, names it over that socket and exits. The
-//! process goes on when the keeper answers with an empty line.
+//! process goes on once the keeper has written it down, which it says with an empty line.
 
 use std::{
     fs,
     io::{self, BufRead, ErrorKind, Read, Write},
+    net::Shutdown,
     os::{
-        fd::{AsRawFd, OwnedFd, RawFd},
+        fd::{AsFd, AsRawFd, OwnedFd, RawFd},
         unix::{net::UnixStream, process::CommandExt},
     },
     path::{Path, PathBuf},
@@ -37,8 +38,8 @@ const MOVE_PATIENCE: Duration = Duration::from_secs(1);
 const MOVE_POLL: Duration = Duration::from_millis(50);
 
 /// Forks the task's process, with `output` as its stdout and stderr. Returns its id and a socket that
-/// yields why it failed to start, or nothing once its command runs. `born` is called before it goes on,
-/// and `meanwhile` again and again if that takes long.
+/// yields why it failed to start, or nothing once its command runs. It waits for [`let_go`], and asks
+/// `is_written_down` if the keeper dies first. `meanwhile` is called again and again if the fork takes long.
 ///
 /// # Safety
 ///
@@ -48,7 +49,7 @@ pub unsafe fn fork(
     isolation: &Isolation,
     work: &Path,
     output: &OwnedFd,
-    born: impl FnOnce(Pid),
+    is_written_down: impl FnOnce() -> bool,
     meanwhile: impl Fn(),
 ) -> io::Result<(Pid, UnixStream)> {
     let (mut failure, report) = UnixStream::pair()?;
@@ -69,7 +70,8 @@ pub unsafe fn fork(
             let _ = match unsafe { fork_task(launch, isolation, work) } {
                 Ok(Forked::Helper(pid, refusal)) => writeln!(report, "{pid} {refusal}"),
                 Ok(Forked::Task(joiner)) => {
-                    let Err(error) = become_task(launch, &joiner, work, &report);
+                    let Err(error) = await_keeper(&report, is_written_down)
+                        .and_then(|()| become_task(launch, &joiner, work));
                     write!(report, "{error:#}")
                 }
                 Err(error) => writeln!(report, "0 {error:#}"),
@@ -85,11 +87,31 @@ pub unsafe fn fork(
             let (pid, refusal) = line.split_once(' ').unwrap_or(("0", "its helper died"));
             let pid = pid.parse().ok().and_then(Pid::from_raw);
             let pid = pid.ok_or_else(|| io::Error::other(refusal.trim_end()))?;
-            born(pid);
-            let _ = failure.write_all(refusal.as_bytes());
+            if refusal != "\n" {
+                let _ = failure.write_all(refusal.as_bytes());
+                // It gives up at that, and must not be left with a line that it never reads.
+                let _ = failure.shutdown(Shutdown::Write);
+            }
             Ok((pid, failure))
         }
     }
+}
+
+/// Lets a process that [`fork`] made run its command, unless that has already told it to give up.
+pub fn let_go(process: impl AsFd) {
+    let _ = rustix::net::send(process, b"\n", rustix::net::SendFlags::NOSIGNAL);
+}
+
+/// A process that is written down must run, or its exit would count against a command that never
+/// began. One that is not must not, since it will be launched again.
+fn await_keeper(keeper: &UnixStream, is_written_down: impl FnOnce() -> bool) -> anyhow::Result<()> {
+    let mut answer = String::new();
+    io::BufReader::new(keeper).read_line(&mut answer)?;
+    match answer.as_str() {
+        "" => anyhow::ensure!(is_written_down(), "its keeper died"),
+        answer => anyhow::ensure!(answer == "\n", "cannot join its group: {}", answer.trim_end()),
+    }
+    Ok(())
 }
 
 enum Forked {
@@ -159,11 +181,7 @@ fn become_task(
     launch: &Launch,
     joiner: &Joiner,
     work: &Path,
-    keeper: &UnixStream,
 ) -> anyhow::Result<std::convert::Infallible> {
-    let mut answer = String::new();
-    io::BufReader::new(keeper).read_line(&mut answer)?;
-    anyhow::ensure!(answer == "\n", "cannot join its group: {}", answer.trim_end());
     let program = &launch.command[0];
     let own_program = launch
         .own_program
@@ -295,6 +313,17 @@ fn head(program: &Path) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_process_whose_keeper_died_goes_on_only_if_it_was_written_down_and_not_refused() {
+        let goes_on = |said: &str, is_written_down| {
+            let (mut keeper, process) = UnixStream::pair().unwrap();
+            keeper.write_all(said.as_bytes()).unwrap();
+            drop(keeper);
+            await_keeper(&process, || is_written_down).is_ok()
+        };
+        assert!(goes_on("", true) && !goes_on("", false) && !goes_on("no room\n", true));
+    }
 
     #[test]
     fn other_work_goes_on_while_a_helper_is_stuck() {
