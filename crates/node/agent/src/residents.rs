@@ -14,7 +14,7 @@ use tailbound_isolation::{Isolation, Signal, TaskGroup, TaskKey};
 use tailbound_lifecycle::{Company, Exit, Memo, Overrun, Ports, Reached};
 use tailbound_model::{JobId, Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
-use tailbound_wire::{Assignment, Count, Notice, VolumeId};
+use tailbound_wire::{Assignment, Notice, VolumeId};
 
 use crate::{
     container,
@@ -26,7 +26,7 @@ use crate::{
     ports::{Claim, PortRange},
     record::Record,
     tree,
-    volumes::Volumes,
+    volumes::{Survey, Volumes},
 };
 
 /// Begins the name of a folder that is being deleted.
@@ -226,16 +226,16 @@ impl Residents {
         }
     }
 
-    /// The slow work that [`Self::prepare`] needs the result of, if the task's volumes were moved.
-    pub fn count_copy(&self, task: TaskId) -> Option<impl FnOnce() -> Count + use<>> {
-        self.volumes.count_copy(&self.residents.get(&task)?.record.memo.assignment)
+    /// The slow work that [`Self::prepare`] needs the result of, if the task's volumes are a copy.
+    pub fn survey_copy(&self, task: TaskId) -> Option<impl FnOnce() -> Survey + use<>> {
+        self.volumes.survey_copy(&self.residents.get(&task)?.record.memo.assignment)
     }
 
     /// Readies everything that the task's next process needs, but for the image that is returned.
     pub fn prepare(
         &mut self,
         task: TaskId,
-        copy: &Count,
+        copy: &Survey,
     ) -> anyhow::Result<(Launch, Option<container::Image>)> {
         let resident = self.residents.get_mut(&task).context("the task has no record")?;
         let (assignment, attempt) =

@@ -17,7 +17,6 @@ use tailbound_hierarchy::Uplink;
 use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
 use tailbound_model::{JobId, Mono, TaskId, Version};
 use tailbound_transport::clock;
-use tailbound_wire::Count;
 use tokio::{signal::unix::Signal, sync::mpsc, time::MissedTickBehavior};
 
 use crate::{
@@ -33,6 +32,7 @@ use crate::{
     probe::Prober,
     residents::Residents,
     uplink::Turns,
+    volumes::Survey,
 };
 
 /// How often the lifecycle is asked what is due, unless it is at rest.
@@ -69,7 +69,7 @@ struct Supervisor {
     disk: DiskWatch,
 }
 
-type Counted = (TaskId, u32, Count);
+type Counted = (TaskId, u32, Survey);
 type Pulled = (TaskId, u32, anyhow::Result<Launch>);
 
 /// The host as the lifecycle sees it.
@@ -283,7 +283,7 @@ impl Supervisor {
     }
 
     /// Returns whether the launch went ahead at once, or failed.
-    fn prepare(&mut self, task: TaskId, attempt: u32, copy: &Count) -> bool {
+    fn prepare(&mut self, task: TaskId, attempt: u32, copy: &Survey) -> bool {
         let Parts { residents, guard, folder, .. } = &mut self.parts;
         match residents.prepare(task, copy) {
             Ok((launch, image)) if image.is_some() || launch.key.committed => {
@@ -323,7 +323,12 @@ impl Supervisor {
 
     /// Carries out what is due, and whatever that makes due in turn.
     fn advance(&mut self) {
-        self.parts.lifecycle.handle_obstacle(self.disk.look(clock::now()));
+        let obstacle = self.disk.look(clock::now());
+        if obstacle.is_some() {
+            // The next digest says so, without the wait that a mere silence gets.
+            self.parts.uplink.at_work(Mono(0));
+        }
+        self.parts.lifecycle.handle_obstacle(obstacle);
         let mut again = true;
         while std::mem::take(&mut again) {
             let conditions = Measured(&self.parts.guard, &self.parts.folder, &self.parts.residents);
@@ -351,8 +356,8 @@ impl Supervisor {
         match action {
             Action::Remember(memo) => residents.remember(task, *memo)?,
             Action::Launch { attempt } => {
-                let Some(count) = residents.count_copy(task) else {
-                    return Ok(self.prepare(task, attempt, &Count::new()));
+                let Some(count) = residents.survey_copy(task) else {
+                    return Ok(self.prepare(task, attempt, &Survey::default()));
                 };
                 let count = tokio::task::spawn_blocking(count);
                 let count: LocalBoxFuture<Counted> =

@@ -4,6 +4,7 @@ use std::{fs, os::fd::AsRawFd, path::PathBuf, process::Command};
 
 use rustix::mount::{self, UnmountFlags};
 use tailbound_client::api::LogQuery;
+use tailbound_model::TaskState;
 
 use crate::{
     common::{self, eventually, small_config},
@@ -78,4 +79,69 @@ async fn a_follower_gets_every_line_once_across_a_power_cut() {
     });
     let seen = before.logs[0].text.clone() + &after.await.text;
     assert_eq!(seen, String::from_iter((1..=40).map(|line| format!("{line}\n"))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_cut_leaves_no_nuls_in_a_log_but_those_that_its_task_printed() {
+    let scratch = Scratch::new();
+    let disk = Disk::new(&scratch);
+    let mut config = small_config(1);
+    config.agent_args.push(format!("--task-dir={}/tasks", disk.root.display()));
+    let mut cluster = common::start(config).await;
+    let script = |first, then| {
+        format!(
+            "if [ -e $S/cut ]; then echo after; else printf '{first}'; \
+             until [ -e $S/go ]; do sleep 0.1; done; printf '{then}'; fi; exec sleep 600"
+        )
+    };
+    scratch.submit(&cluster, "text", &script("read.", "unread."), "class = 'reserved'").await;
+    scratch.submit(&cluster, "binary", &script("read\\0\\0", ""), "class = 'reserved'").await;
+    let (text, binary) = (ready_task(&cluster, "text").await, ready_task(&cluster, "binary").await);
+    logs_with(&cluster, "text", "read.").await;
+    logs_with(&cluster, "binary", "read\0\0").await;
+    scratch.touch("go");
+    let log = work_folder(&text).join(format!("../../private/logs/{}/0", text.id));
+    let is_written = async || (fs::read(&log).ok()? == b"read.unread.").then_some(());
+    eventually("the unread output", is_written).await;
+    // This commits the log's new size, and not its bytes.
+    fs::File::create(disk.root.join("other")).unwrap().sync_all().unwrap();
+
+    cluster.kill("host-1").unwrap();
+    for pid in [keeper_of(&text), text.pid.unwrap(), binary.pid.unwrap()] {
+        kill(pid).await;
+    }
+    disk.cut_power();
+    scratch.touch("cut");
+    cluster.restart("host-1").unwrap();
+    assert_eq!(logs_with(&cluster, "text", "after").await.replace("unread.", ""), "read.after\n");
+    assert_eq!(logs_with(&cluster, "binary", "after").await, "read\0\0after\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_volume_that_a_replica_has_started_on_outlasts_a_power_cut() {
+    let scratch = Scratch::new();
+    let disk = Disk::new(&scratch);
+    let mut config = small_config(1);
+    config.agent_args.push(format!("--volume-dir={}/volumes", disk.root.display()));
+    let mut cluster = common::start(config).await;
+    let script = "echo ${VOLUME_DATA} >> $S/starts; exec sleep 600";
+    let start = async |cluster: &_, count: usize| {
+        scratch.submit(cluster, "db", script, "class = 'reserved'\nvolumes = ['data']").await;
+        let path = eventually("a start", async || scratch.lines("starts").into_iter().nth(count));
+        (PathBuf::from(path.await), ready_task(cluster, "db").await)
+    };
+    let (volume, task) = start(&cluster, 0).await;
+    cluster.client().stop("db").await.unwrap();
+    task_where(&cluster, "db", |it| it.id == task.id && it.state == TaskState::Stopped).await;
+    fs::write(volume.join("rows"), "confirmed").unwrap();
+    let (folder, away) = (volume.parent().unwrap(), disk.root.join("away"));
+    fs::rename(folder, &away).unwrap();
+    run(Command::new("cp").arg("-a").arg(away).arg(folder));
+    let (_, task) = start(&cluster, 1).await;
+
+    cluster.kill("host-1").unwrap();
+    kill(keeper_of(&task)).await;
+    kill(task.pid.unwrap()).await;
+    disk.cut_power();
+    assert_eq!(fs::read_to_string(volume.join("rows")).unwrap(), "confirmed");
 }

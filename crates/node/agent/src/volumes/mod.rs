@@ -39,6 +39,13 @@ const RETRY_AFTER: Duration = Duration::from_secs(10);
 /// How often a place that cannot be used is looked at again.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
+/// What was found out about a copy, and done to it, while the supervisor went on.
+#[derive(Default)]
+pub struct Survey {
+    count: Count,
+    is_synced: bool,
+}
+
 /// One host's volumes.
 pub struct Volumes {
     place: Place,
@@ -83,13 +90,17 @@ impl Volumes {
         }
     }
 
-    /// The slow work that [`Self::open`] needs the result of, if the task is the first on a moved copy.
-    pub fn count_copy(&self, task: &TaskAssignment) -> Option<impl FnOnce() -> Count + use<>> {
-        let volume = task.volume.as_ref().filter(|it| it.source.is_some())?;
-        let parent = self.place.claim().ok()?;
-        let copy = Replica(self.find(parent, volume).ok()?);
-        let is_new = !task.template.volumes.iter().all(|name| copy.is_as_noted(name));
-        is_new.then_some(move || copy.count())
+    /// The slow work that [`Self::open`] needs the result of, if the task is the first on a copy.
+    pub fn survey_copy(&self, task: &TaskAssignment) -> Option<impl FnOnce() -> Survey + use<>> {
+        let (volume, names) = (task.volume.as_ref()?, task.template.volumes.clone());
+        let copy = Replica(self.find(self.place.claim().ok()?, volume).ok()?);
+        let (is_moved, wait) = (volume.source.is_some(), self.place.wait_for(&volume.id));
+        copy.is_new(&names).then_some(move || {
+            // One that is awaited may still grow.
+            let is_whole = matches!(wait.try_exists(), Ok(false));
+            let count = if is_moved { copy.count() } else { Count::new() };
+            Survey { count, is_synced: is_whole && copy.sync(&names).is_ok() }
+        })
     }
 
     /// Makes whichever of the task's volumes are new, and gives each one's name and path.
@@ -97,14 +108,18 @@ impl Volumes {
         &mut self,
         task: &TaskAssignment,
         user: Option<u32>,
-        copy: &Count,
+        copy: &Survey,
     ) -> anyhow::Result<Vec<(String, PathBuf)>> {
         let Some(volume) = &task.volume else { return Ok(Vec::new()) };
         let (parent, names) = (self.place.claim()?, &task.template.volumes);
         let folder = parent.join(volume.id.to_string());
         let found = Replica(self.find(parent, volume)?);
-        self.check_whole((&found, copy), volume, names, user)?;
+        self.check_whole((&found, &copy.count), volume, names, user)?;
         found.check_owners(names, user)?;
+        // Its new name frees the source for deletion, and after its note it is not checked again.
+        if !copy.is_synced && found.is_new(names) {
+            found.sync(names).with_context(|| format!("cannot sync {}", found.0.display()))?;
+        }
         if found.0 != folder {
             let (from, to) = (found.0.display(), folder.display());
             (fs::rename(&found.0, &folder).and_then(|()| sync(parent)))
@@ -145,8 +160,7 @@ impl Volumes {
             Some(Source::Counting) => bail!("its old host is counting the files that were moved"),
             None => None,
         };
-        let is_new = found.0.is_dir() && !names.iter().all(|name| found.is_as_noted(name));
-        let compared = moved.as_ref().filter(|_| is_new);
+        let compared = moved.as_ref().filter(|_| found.is_new(names));
         // A note that is gone is no word of an operator's here: the copying may have left it out.
         let word = wait.with_added_extension("accepted");
         if let Some(difference) = compared.and_then(Moved::difference)

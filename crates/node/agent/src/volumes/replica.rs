@@ -5,6 +5,7 @@
 //! folder that was last used from another at the same path.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, Metadata},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
@@ -189,6 +190,26 @@ impl Replica {
     pub fn is_as_noted(&self, name: &str) -> bool {
         let last = self.noted(name).map(|last| Note { left: None, ..last });
         self.look(name).is_ok_and(|now| Some(now) == last)
+    }
+
+    /// Whether it exists, and no task has started on it as it is.
+    pub fn is_new(&self, names: &[String]) -> bool {
+        self.0.is_dir() && !names.iter().all(|name| self.is_as_noted(name))
+    }
+
+    /// Syncs the disks that hold it. Whoever copied it has not, and a program syncs only what it writes.
+    pub fn sync(&self, names: &[String]) -> io::Result<()> {
+        let mut synced = BTreeSet::new();
+        for path in names.iter().map(|name| self.0.join(name)).chain([self.0.clone()]) {
+            let folder = match fs::File::open(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                folder => folder?,
+            };
+            if synced.insert(folder.metadata()?.dev()) {
+                rustix::fs::syncfs(folder)?;
+            }
+        }
+        Ok(())
     }
 
     /// Notes what the volumes hold, now that no process writes to them.
