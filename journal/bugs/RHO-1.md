@@ -14,7 +14,7 @@ A file that had changed since the launch counted with its whole size.
 
 ## Fix
 
-Only files that were made since the launch count, as the manual says. A task that grows an older file with `fallocate` is excused on that host. Where a file system keeps no time of birth, the old rule stands.
+Only files that were made since the launch count, as the manual says. That excused a task that grew an older file: see [RHO-1b](RHO-1b.md). Where a file system keeps no time of birth, the old rule stands.
 
 ## Test
 

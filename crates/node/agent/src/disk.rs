@@ -83,14 +83,24 @@ pub struct Culprit {
 impl Shortage {
     /// What the disk that holds `path` is short of, if anything.
     pub fn at(path: &Path) -> Option<Self> {
+        let short = Self::stocks(path)?.into_iter().filter(|it| it.lack() > 0);
+        let worst = short.max_by_key(Self::is_full)?;
+        Some(Self { device: rustix::fs::stat(path).ok()?.st_dev, ..worst })
+    }
+
+    /// Whether the disk that holds `path` is full, or a little more would make it so.
+    pub fn looms_at(path: &Path) -> bool {
+        let least = |it: &Self| it.margin(it.unit.least_free()) + it.margin(it.unit.least_blamed());
+        Self::stocks(path).is_some_and(|stocks| stocks.iter().any(|it| it.free < least(it)))
+    }
+
+    fn stocks(path: &Path) -> Option<[Self; 2]> {
         let disk = rustix::fs::statvfs(path).ok()?;
         let stocks = [
             (Unit::Bytes, disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize),
             (Unit::Files, disk.f_favail, disk.f_files),
         ];
-        let stocks = stocks.map(|(unit, free, total)| Self { device: 0, unit, free, total });
-        let worst = stocks.into_iter().filter(|it| it.lack() > 0).max_by_key(Self::is_full)?;
-        Some(Self { device: rustix::fs::stat(path).ok()?.st_dev, ..worst })
+        Some(stocks.map(|(unit, free, total)| Self { device: 0, unit, free, total }))
     }
 
     /// Why the host can take no new task, if the disk is that full.
@@ -111,9 +121,15 @@ impl Shortage {
         (self.unit == Unit::Files || written < little) && self.held_by(holder) < little
     }
 
-    /// Whether the disk would have its reserve without these.
-    pub fn is_due_to<'a>(&self, pieces: impl Iterator<Item = &'a Piece>) -> bool {
-        let amounts = pieces.map(|piece| if self.unit == Unit::Bytes { piece.bytes } else { 1 });
+    /// Whether the disk would have its reserve without what these have gained `since` then. What was
+    /// written to an older file is left out, since the kernel counts that against its writer.
+    pub fn is_due_to<'a>(&self, pieces: impl Iterator<Item = &'a Piece>, since: i64) -> bool {
+        let amounts = pieces.map(|piece| match (self.unit, piece.made >= since) {
+            (Unit::Files, is_new) => is_new.into(),
+            (Unit::Bytes, true) => piece.bytes,
+            (Unit::Bytes, false) if piece.changed >= since => piece.unfilled,
+            (Unit::Bytes, false) => 0,
+        });
         amounts.sum::<u64>() >= self.lack()
     }
 

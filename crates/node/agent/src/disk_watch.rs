@@ -149,8 +149,8 @@ impl DiskWatch {
             self.litter.get_or_insert_with(|| (now, litter::find(self.folder.root())));
         // Files' times lag by a tick.
         let since = (clock::wall().seconds() - now.since(since).as_secs_f64()) as i64 - 1;
-        let is_its = |piece: &&Piece| piece.user == user && piece.made >= since;
+        let is_its = |piece: &&Piece| piece.user == user;
         let mut searches = self.first_litter.get().into_iter().chain([&*pieces]);
-        searches.any(|pieces| of.is_due_to(pieces.iter().filter(is_its)))
+        searches.any(|pieces| of.is_due_to(pieces.iter().filter(is_its), since))
     }
 }

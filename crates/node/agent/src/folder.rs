@@ -19,13 +19,14 @@
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
 //! private/tasks/TASK/run       written by the keeper
-//! private/tasks/TASK/exit      left by the reaper if the task outlived its keeper
+//! private/tasks/TASK/exit      filled in by the reaper if the task outlived its keeper
 //! private/tasks/TASK/overran   left by the keeper or its reaper if the task outlived its `timeout`
 //! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
 //! private/tasks/TASK/output.bookmark  how far that has been copied
 //! private/tasks/TASK/bundle/   its container's configuration
 //! private/logs/TASK/OFFSET     its output from that byte on
+//! private/logs/TASK/no-nuls    says that the task has printed none
 //! private/logs/TASK/bookmark   moved here at its end, if it counts output that was dropped
 //! ```
 
@@ -192,7 +193,8 @@ impl Folder {
     }
 
     pub fn unforwarded(&self) -> tailbound_ingest::Spool {
-        let is_full = |path: &Path| Shortage::at(path).is_some_and(|it| it.obstacle().is_some());
+        // It stops short of the point at which the host would take no new task.
+        let is_full = Shortage::looms_at;
         tailbound_ingest::Spool { folder: self.0.join("private/unforwarded"), is_full }
     }
 

@@ -5,9 +5,13 @@ use std::{
     io::Write,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
+    time::Instant,
 };
 
-use rustix::mount::{self, MountFlags, UnmountFlags};
+use rustix::{
+    mount::{self, MountFlags, UnmountFlags},
+    process::{Pid, Signal},
+};
 use tailbound_client::api::{LogQuery, Task};
 use tailbound_devcluster::Cluster;
 use tailbound_model::TaskState;
@@ -186,6 +190,91 @@ async fn a_task_that_adds_a_line_to_its_jobs_large_file_has_not_filled_the_disk(
     fs::write(disk.0.join("others"), vec![1; 64 << 20]).unwrap_err();
     scratch.touch("go");
     assert_eq!(task_where(&cluster, "etl", has_ended).await.state, TaskState::Stopped);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_that_fills_the_disk_by_growing_its_jobs_older_file_fails() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let cluster = host_with_shared_folder(&disk).await;
+    scratch.submit(&cluster, "etl", "echo first > $S/disk/shared/data; sleep 3", "tasks = 1").await;
+    task_in(&cluster, "etl", TaskState::Succeeded).await;
+    let second =
+        "n=0; while fallocate -o $((n += 1))M -l 1M $S/disk/shared/data; do :; done; exit 1";
+    scratch.submit(&cluster, "etl", second, "tasks = 1").await;
+    assert_eq!(task_where(&cluster, "etl", has_ended).await.state, TaskState::Failed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_digest_after_the_agent_has_seen_a_full_disk_says_so() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let cluster = disk.host().await;
+    // A replica's exit is reported at once, and the agent looks at the disk before that.
+    scratch.submit(&cluster, "service", "exec sleep 600", "class = 'reserved'").await;
+    let service = ready_task(&cluster, "service").await;
+    disk.fill();
+    kill(service.pid.unwrap()).await;
+    task_where(&cluster, "service", |task| task.pid != service.pid).await;
+    let seen = Instant::now();
+    let measured_since = async || {
+        let waited = seen.elapsed().as_millis() as u64;
+        let host = cluster.client().host("host-1").await.ok()?;
+        (host.measurement_age_ms? < waited).then_some(host)
+    };
+    assert!(eventually("a later digest", measured_since).await.blocked);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_that_ends_on_a_full_disk_with_no_keeper_alive_does_not_run_again() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let mut cluster = disk.host().await;
+    let script = "echo ran >> $S/runs; until [ -e $S/go ]; do sleep 0.1; done";
+    scratch.submit(&cluster, "once", script, "tasks = 1").await;
+    let task = task_in(&cluster, "once", TaskState::Running).await;
+    let (keeper, pid) = (keeper_of(&task), task.pid.unwrap());
+    // In this order neither applies the floor, which would leave the task frozen.
+    rustix::process::kill_process(Pid::from_raw(keeper as i32).unwrap(), Signal::STOP).unwrap();
+    cluster.pause("host-1").unwrap();
+    kill(keeper).await;
+    cluster.kill("host-1").unwrap();
+    disk.fill();
+    scratch.touch("go");
+    eventually("it to be reaped", async || status(pid, "State").is_none().then_some(())).await;
+    fs::remove_dir_all(disk.0.join("filler")).unwrap();
+    cluster.restart("host-1").unwrap();
+    task_in(&cluster, "once", TaskState::Succeeded).await;
+    assert_eq!(scratch.lines("runs"), ["ran"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exports_that_wait_for_the_collector_leave_the_host_room_for_tasks() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut config = small_config(1);
+    config.agent_args.push(format!("--task-dir={}/tasks", disk.0.display()));
+    config.agent_args.push(format!("--otlp-forward=http://{}", silent.local_addr().unwrap()));
+    let cluster = common::start(config).await;
+    let script = "printenv OTEL_EXPORTER_OTLP_ENDPOINT OTEL_EXPORTER_OTLP_HEADERS > $S/env; \
+                  exec sleep 600";
+    scratch.submit(&cluster, "web", script, "promise = 'p99 < 1s at 10 rps'").await;
+    let read = async || <[String; 2]>::try_from(scratch.lines("env")).ok();
+    let [endpoint, header] = eventually("the task's variables", read).await;
+    let (name, token) = header.split_once('=').unwrap();
+    fs::write(disk.0.join("others"), vec![1; 54 << 20]).unwrap();
+
+    let http = tailbound_transport::https::client(None).unwrap().build().unwrap();
+    let body = format!(r#"{{"resourceLogs": []{}}}"#, " ".repeat(500_000));
+    let is_refused = async || {
+        let post = http.post(format!("{endpoint}/v1/logs")).header(name, token);
+        let post = post.header("content-type", "application/json").body(body.clone());
+        (post.send().await.ok()?.status() == 429).then_some(())
+    };
+    eventually("an export that is not kept", is_refused).await;
+    assert!(!cluster.client().host("host-1").await.unwrap().blocked);
+    settle(&cluster, "host-1", "later").await;
 }
 
 /// Empties every spare file, as a power cut does before they have reached the disk.
