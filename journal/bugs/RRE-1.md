@@ -18,4 +18,5 @@ MNT-4's fix was undone.
 
 ## Test
 
-The tester's script passes on a build without that fix. The project has no test of its own.
+The tester's script passes on a build without that fix. `hosts::a_new_leader_does_not_give_up_a_host_for_what_it_alone_missed_as_a_follower` holds the planner to it, and was seen to fail
+with the new leader's wait taken out. It does not run a follower's sockets, so another try at MNT-4 needs a test that does.

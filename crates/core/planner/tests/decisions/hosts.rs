@@ -48,6 +48,17 @@ fn hosts_get_time_to_report_after_the_relays_return() {
 }
 
 #[test]
+fn a_new_leader_does_not_give_up_a_host_for_what_it_alone_missed_as_a_follower() {
+    let mut world = World::new(8, 4.0);
+    world.run(20);
+    world.silent.insert("h1".into());
+    world.follow_and_take_over(22);
+    world.run_checking(12, |world| assert_eq!(lost(world), 0));
+    world.run(5);
+    assert_eq!(lost(&world), 1);
+}
+
+#[test]
 fn a_drain_replaces_first_and_names_what_blocks_it() {
     let mut world = World::new(2, 4.0);
     world.accept("pinned p; promise; require = { host = 'h1' }");

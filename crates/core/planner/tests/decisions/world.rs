@@ -295,6 +295,16 @@ impl World {
         }
     }
 
+    /// Another server leads for `seconds`, in which this one only measures. Then it takes over.
+    pub fn follow_and_take_over(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            self.now = self.now + Duration::from_secs(1);
+            let digests: Vec<_> = self.heard().map(|host| self.digest(host)).collect();
+            digests.into_iter().for_each(|it| self.fleet.observe(Arc::new(it), self.now));
+        }
+        self.dispatcher = Dispatcher::new(2, self.now);
+    }
+
     /// Commits the reports of all hosts that are heard, and whatever the dispatcher then decides.
     pub fn run_batch_lane(&mut self) {
         let mut draft = self.draft();
