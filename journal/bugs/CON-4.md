@@ -14,4 +14,16 @@ Matching routes at the port outright was rejected: `/users/me` may be another ro
 
 **Cost.** Each request is held against the filter's patterns once more.
 
-**Left.** If `include` names spans in a way that no path resembles, a hung request of a kind that has never had a span is still dropped.
+## Spans that no path resembles
+
+With `include = ["show-user"]`, a hung request of a kind that had never had a span was still dropped. A model's script had 10 of 100 hang, and Tailbound had 0 of 90 at a coverage of 1.
+
+**Fix.** Once `include` has named the span of a request whose path resembles none of its patterns, paths are no guide. A failed request of a new kind with no span is then unknown.
+Doing so under every `include` was rejected: a service that includes by path and sends no spans would be `unmeasured` for failures that it had left out.
+
+**Test.** `a_hung_request_of_a_new_kind_is_unknown_if_included_spans_resemble_no_path`, seen to fail without the fix. That script now has 10 unknown.
+
+**Cost.** At such a job, failed requests of a kind that is never traced lower the coverage until their path is excluded.
+
+**Left.** Where operations share a path, as in GraphQL, a hung request is treated like most others there, so an included one can be dropped. `tests/known-bugs` shows that.
+So is one that hangs before the agent has seen any included span.

@@ -30,6 +30,8 @@ const SURE: i8 = 8;
 pub(super) struct Polls {
     /// For each kind of request, how many more of the latest had a span that counts than did not.
     kinds: HashMap<u32, i8>,
+    /// Whether `include` has named the span of a request whose path resembles none of its patterns.
+    includes_by_name: bool,
     /// When some timely requests came and were answered.
     served: VecDeque<(Mono, Mono)>,
     last_poll: Option<Mono>,
@@ -56,10 +58,10 @@ impl Polls {
         exchange.kind != 0 && self.score(exchange) < least
     }
 
-    /// Whether it is muted only by a route that its path resembles. It may be of another.
+    /// Whether it is muted only by what its path resembles, or fails to. Its span may say otherwise.
     pub fn is_muted_by_guess(&self, exchange: &Exchange) -> bool {
         exchange.verdict != Verdict::Excluded
-            && exchange.route != 0
+            && (exchange.route != 0 || self.includes_by_name)
             && !self.kinds.contains_key(&exchange.kind)
             && self.is_muted(exchange)
     }
@@ -85,6 +87,8 @@ impl Polls {
         if exchange.verdict != Verdict::Excluded {
             self.vote(now, exchange, counts, exchange.took > limit);
         }
+        self.includes_by_name |=
+            counts && exchange.verdict == Verdict::Unlisted && exchange.route == 0;
         let due = self.served.back().is_none_or(|last| last.1 + SAMPLE_EVERY <= exchange.answered);
         if due && exchange.took <= limit {
             self.served.push_back((exchange.opened, exchange.answered));

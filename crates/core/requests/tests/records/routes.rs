@@ -89,6 +89,18 @@ fn a_hung_request_of_an_included_route_that_has_had_no_span_is_unknown() {
 }
 
 #[test]
+fn a_hung_request_of_a_new_kind_is_unknown_if_included_spans_resemble_no_path() {
+    let traced = [("/users/ann", Role::Served), ("/events", Role::LeftOut)];
+    for name in ["show-user", "GET users/<name>"] {
+        let hung = |last| after(including(name), &traced, last);
+        assert_eq!(["/users/eve", "/events"].map(hung), [(0, 0, 1), (0, 0, 0)], "{name}");
+    }
+    for path in ["/users/*", "GET /users/<name>"] {
+        assert_eq!(after(including(path), &traced, "/untraced"), (0, 0, 0), "{path}");
+    }
+}
+
+#[test]
 fn a_blank_for_a_path_takes_several_parts() {
     for blank in ["<path:name>", "{name:path}", "{*name}", "{name...}", "*name", ":name+"] {
         let filter = including(&format!("GET /files/{blank}"));
