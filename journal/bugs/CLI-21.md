@@ -35,3 +35,4 @@ and spans are reported as rejected and stay in it. A retry of spans that an earl
 After a crash an export may arrive twice.
 
 **Left.** The files are not synced, so a power cut can lose those that the kernel had not written. A sync would put the disk's time into every export.
+`tests/known-bugs` shows the loss, with a cut 2 s after the answer. No fix was tried.

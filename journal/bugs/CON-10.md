@@ -16,3 +16,4 @@ Comparing the listener's sockets with the tap's connections was weighed, and wou
 
 **What is left.** Lasting connections may have had more than one request before their port was found. An agent without `CAP_NET_ADMIN` finds nothing, and nor does one where
 BPF or IPVS translates, or in a conntrack zone.
+The script in `tests/known-bugs` uses a zone: 50 requests failed, and Tailbound had none at a coverage of 1. BPF and IPVS were not tried.

@@ -16,3 +16,6 @@ script pass. `a_slow_server_counts_a_new_agents_seconds_if_that_has_learned_flee
 
 **Left.** Such cells of a host that had heard no server since it booted are still dropped, since its clock may be the wrong one. Seconds around the slow time keep a
 low coverage, though their counts are whole.
+
+A reboot did not show it: the agent starts no task until it hears a server, so it has no requests to lose. An upgrade does. An agent that took over from one of c88506b
+while no server was up had no fleet time, and a server that then started 70 s slow kept 0 of its 50 requests. The script in `tests/known-bugs` deletes the agent's record of that time instead, to need no old program.

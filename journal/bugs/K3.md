@@ -25,6 +25,7 @@ Readers share them, and each is followed by a rest three times as long, up to 0.
 **Not chosen.** Having every host write every delta would put a write each second beside services that sync, and a power cut would still take it.
 
 **Left.**
-- A server whose disk is full, or takes over 1 s, answers without it. So do `/v1/incidents` and the recent figures in `status`.
+- A server whose disk is full, or takes over 1 s, answers without it. So do `/v1/incidents` and the recent figures in `status`. An agent keeps such seconds itself only once
+  they have gone unwritten for 15 s. In `tests/known-bugs`, 154 shown requests fell to 0 when both were killed within that time. After 20 s of a full disk, 811 fell to 772.
 - If over 64 MiB of bundles come during one copy, the rest are missing until their hosts resend them.
 - Spans that an agent accepted in its last 3 s are still lost if it crashes. No server has shown those.

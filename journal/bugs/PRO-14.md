@@ -32,3 +32,4 @@ So the fault runs' check cannot again forbid every mark. It now fails one on a j
 **Left.**
 - As the table shows, a marked task with several threads can still wait while batch work runs on another CPU. We take it that the kernel is slow to move so light a thread.
 - Beside a busy service, a task that wants exactly its reservation can still get less (K24), since it yields to the service's bursts from 90% on.
+  In `tests/known-bugs` it got 0.366 of its 0.4 cores, and a service that had reserved as much got 0.634.

@@ -11,3 +11,4 @@
 **Tests.** `clocks::pauses_that_end_near_a_delayed_acknowledgement_are_the_services`, seen to fail without the fix. The tester's case has 788 late of 788 counted, and HTTP/2 and TLS agree with their clients too.
 
 **Cost and limits.** Pieces of over 8 kB that come 40 to 43 ms apart, or exactly a round trip apart, still look like a wait for the client.
+In `tests/known-bugs`, 7 and 11 of 50 late replies counted as good, with pieces 40 to 45 ms apart and a client that delays every acknowledgement.

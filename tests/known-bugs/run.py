@@ -13,7 +13,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 CPUS_PER_GROUP = 4
-LIMIT_SECONDS = 1200
+QUICK_LIMIT_SECONDS, SLOW_LIMIT_SECONDS = 480, 1200
 # A case that is asked to stop gets this long to take its cluster down.
 CLEAN_UP_SECONDS = 60
 VERDICTS = {1: "expected failure", 0: "passed"}
@@ -36,7 +36,7 @@ class Running:
     was_told: bool = False
 
     def enforce_limit(self) -> None:
-        over = time.monotonic() - self.began - LIMIT_SECONDS
+        over = time.monotonic() - self.began - (SLOW_LIMIT_SECONDS if self.case.is_slow else QUICK_LIMIT_SECONDS)
         if over > CLEAN_UP_SECONDS:
             os.killpg(self.process.pid, signal.SIGKILL)
         elif over > 0 and not self.was_told:
