@@ -12,7 +12,7 @@
 runs. Two earlier forms of the test, with one server, never showed it. The tester's script could not judge a development build:
 twelve stops logged no panic, but each restart took longer, and the last outlasted its 60 s.
 
-A later run of that script, with more CPUs, judged the build right.
+The slow restarts were [REJ-1](REJ-1.md). Since that fix the script judges the build right.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 //! The caller's state machine, and its adapter to openraft.
 
-use std::{any::Any, io, path::Path, sync::Arc};
+use std::{any::Any, io, path::Path, sync::Arc, time::Instant};
 
 use futures::{Stream, TryStreamExt};
 use openraft::{
@@ -145,7 +145,7 @@ impl Machine {
 
     pub fn apply_entry(&mut self, entry: Entry) -> io::Result<Output> {
         self.meta.last_log_id = Some(entry.log_id);
-        self.snapshots.note_applied(entry_bytes(&entry));
+        let (bytes, began) = (entry_bytes(&entry), Instant::now());
         let value = match entry.payload {
             EntryPayload::Blank => None,
             EntryPayload::Normal(command) => {
@@ -156,6 +156,7 @@ impl Machine {
                 None
             }
         };
+        self.snapshots.note_applied(bytes, began.elapsed());
         Ok(Output { value })
     }
 

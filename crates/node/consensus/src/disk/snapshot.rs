@@ -9,6 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -24,6 +25,10 @@ use crate::{StateMachine, StorageError, raft_types::SnapshotMeta};
 pub(super) const DUE_AFTER_BYTES: u64 = 40 << 20;
 /// With a quarter, the log of 4,000 busy hosts does not grow along with their keys and job records.
 const DUE_DIVISOR: u64 = 4;
+/// A small entry can be slow to apply, so one is also due after this much applying, which a restart would repeat.
+const DUE_AFTER_WORK: Duration = Duration::from_secs(3);
+/// A large snapshot is put off until there has been a second of applying for each of these.
+const BYTES_PER_WORK_SECOND: u64 = 4 << 20;
 
 /// The body of a snapshot file.
 #[derive(Serialize, Deserialize)]
@@ -94,8 +99,8 @@ pub(crate) struct Snapshots {
     /// Held while the file is replaced, since building and installing can overlap.
     replacing: Mutex<()>,
     rotten: AtomicBool,
-    /// The size of the entries applied since the last snapshot was begun.
-    uncovered_bytes: AtomicU64,
+    /// The size of the entries applied since the last snapshot was begun, and the time that they took.
+    uncovered: Mutex<(u64, Duration)>,
     /// See [`StateMachine::erased_at`].
     erased_at: AtomicU64,
 }
@@ -109,7 +114,7 @@ impl Snapshots {
             current: Mutex::new(None),
             replacing: Mutex::new(()),
             rotten: false.into(),
-            uncovered_bytes: 0.into(),
+            uncovered: Mutex::default(),
             erased_at: 0.into(),
         };
         let file = match file {
@@ -135,12 +140,13 @@ impl Snapshots {
         self.current.lock().as_ref().map_or(0, |held| held.bytes)
     }
 
-    pub fn note_applied(&self, bytes: usize) {
-        self.uncovered_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+    pub fn note_applied(&self, bytes: usize, took: Duration) {
+        let mut uncovered = self.uncovered.lock();
+        *uncovered = (uncovered.0 + bytes as u64, uncovered.1 + took);
     }
 
     pub fn note_covered(&self) {
-        self.uncovered_bytes.store(0, Ordering::Relaxed);
+        *self.uncovered.lock() = Default::default();
     }
 
     pub fn note_erased(&self, index: u64) {
@@ -153,8 +159,10 @@ impl Snapshots {
 
     /// Whether the log has outgrown the snapshot, or the file has failed its checksum.
     pub fn is_due(&self) -> bool {
-        self.uncovered_bytes.load(Ordering::Relaxed)
-            >= DUE_AFTER_BYTES.max(self.size_bytes() / DUE_DIVISOR)
+        let size = self.size_bytes();
+        let (bytes, work) = *self.uncovered.lock();
+        bytes >= DUE_AFTER_BYTES.max(size / DUE_DIVISOR)
+            || work >= DUE_AFTER_WORK.max(Duration::from_secs(size / BYTES_PER_WORK_SECOND))
             || self.rotten.load(Ordering::Relaxed)
     }
 

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use tailbound_consensus::{Config, ProposeError, Refusal, StartError, StorageError};
 use tailbound_transport::{Role, connect};
 
-use crate::harness::{Cluster, Server, eventually, free_address};
+use crate::harness::{Cluster, SLOW, Server, eventually, free_address};
 
 #[tokio::test]
 async fn a_cluster_of_one_survives_a_restart_with_the_same_arguments() {
@@ -113,6 +113,18 @@ async fn a_growing_log_is_snapshotted_unasked() {
     }
     let snapshotted =
         async || (cluster.running[&0].status().snapshot_bytes >= 40 << 20).then_some(());
+    eventually("there is a snapshot", snapshotted).await;
+}
+
+#[tokio::test]
+async fn a_short_log_that_is_slow_to_apply_is_snapshotted_unasked() {
+    let cluster = Cluster::of(1).await;
+    let marker = "x".repeat(1 << 20);
+    for text in [&marker, SLOW, SLOW, SLOW] {
+        cluster.write(text).await;
+    }
+    let snapshotted =
+        async || (cluster.running[&0].status().snapshot_bytes >= 1 << 20).then_some(());
     eventually("there is a snapshot", snapshotted).await;
 }
 
