@@ -12,6 +12,18 @@ does not compare entries below the commit index.
 silence of the network can be the same, bit for bit, for any length of time. The first must serve, so the second does too. Only something
 outside the disk tells them apart: the server's settings, or a call from a peer.
 
+**Other witnesses, and why none closes K1.** A fix must make the old disk refuse and the true cluster of one serve, so it needs a difference between them.
+
+| Witness | Why not |
+|---|---|
+| Something that the founder writes when others join | The old disk is from before that |
+| A file outside the data folder, or the boot id | It catches a folder that is copied back on the same machine, but goes back with a virtual machine, and is absent on a new one. Refusing when it is absent stops every cluster of one that is moved or rebooted |
+| Hosts, relays or clients that knew the larger cluster | They can be down or cut off just as the peers are, and a new client knows nothing. They could only shorten the time until the fork is found |
+| A longer wait, or a clock | No wait is long enough, and a true cluster of one may have been off for as long |
+| The operator's word at each start of a lone server | Safe, but a cluster of one would no longer come back by itself after a power cut |
+| A setting that the founder must have before others may join | That is `--join`, made compulsory. It breaks the released way to add servers, and settings go back with a virtual machine too |
+| Replaying the fork's writes into the cluster | They were admitted against other budgets and names, and reads have missed them since. They are kept in `forked/` instead |
+
 **Fix.**
 - A founder whose log never had another member waits for the servers that `--join` or its record names. So does a server that was
   following another when it stopped. After a restore or a shrinking, `--join` is no evidence, since the manual leaves it in place.
