@@ -32,8 +32,13 @@ impl Withdrawals {
 
 impl<'a> Survey<'a> {
     /// Withdraws the endpoints of absent hosts, as far as each service can spare them. On a host that
-    /// is `back`, that is only those of which its agent has not spoken.
-    pub fn withdrawals(&self, absences: &Absences, back: &BTreeSet<HostId>) -> Withdrawals {
+    /// is `back`, that is only those of which its agent has not spoken. The `late` hosts may soon be absent too.
+    pub fn withdrawals(
+        &self,
+        absences: &Absences,
+        back: &BTreeSet<HostId>,
+        late: &BTreeSet<HostName>,
+    ) -> Withdrawals {
         let hosts = absences.keys().filter_map(|name| self.ledger.host_named(name.as_str()));
         let all = (0..self.ledger.host_slots()).map(|id| self.ledger.host(HostId(id)));
         let hosts = hosts.chain(all.filter(|host| self.is_lost_to_others(host)));
@@ -41,7 +46,7 @@ impl<'a> Survey<'a> {
         let jobs: BTreeSet<JobId> = tasks.map(|task| task.job).collect();
         let mut withdrawals = Withdrawals::default();
         for job in jobs.into_iter().filter_map(|id| self.ledger.job(id)) {
-            self.withdraw(job, absences, back, &mut withdrawals);
+            self.withdraw(job, absences, back, late, &mut withdrawals);
         }
         withdrawals
     }
@@ -82,6 +87,7 @@ impl<'a> Survey<'a> {
         job: &'a Job,
         absences: &Absences,
         back: &BTreeSet<HostId>,
+        late: &BTreeSet<HostName>,
         out: &mut Withdrawals,
     ) {
         let (mut heard, mut unclear, mut dead) = (Vec::new(), Vec::new(), Vec::new());
@@ -96,8 +102,11 @@ impl<'a> Survey<'a> {
             }
         }
         let (safe, least) = self.needed(job, &heard, &dead);
-        // With none heard there is no telling which would be the ones to keep.
-        let safe = if heard.is_empty() { unclear.len() } else { safe };
+        // With none heard there is no telling which would be the ones to keep. A silence of all
+        // begins and ends one host at a time, so the last to go and the first to return tell no more.
+        let is_steady = |name| !absences.contains_key(name) && !late.contains(name);
+        let can_tell = heard.iter().any(|(_, host)| is_steady(host.name()));
+        let safe = if can_tell { safe } else { heard.len() + unclear.len() };
         unclear.sort_by_key(|(_, host)| host.standing != Standing::Present);
         let spare = unclear.split_off(safe.saturating_sub(heard.len()).min(unclear.len()));
         let serving = heard.len() + unclear.len();

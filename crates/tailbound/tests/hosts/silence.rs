@@ -97,6 +97,25 @@ async fn a_restarted_servers_first_answer_lists_no_dead_host() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_was_away_lists_a_host_that_returned_meanwhile_in_its_first_answer() {
+    let (mut cluster, _load) = under_load(common::config(), WEB, 3).await;
+    let host = common::ready_tasks(&cluster, "web", 3).await.remove(0).host.unwrap();
+    let leader = cluster.leader().await.unwrap();
+    let follower = if leader == "server-1" { "server-2" } else { "server-1" };
+    cluster.kill(host.as_str()).unwrap();
+    let gone = async || (listed(&cluster, follower).await.len() == 2).then_some(());
+    eventually("the withdrawal", gone).await;
+    cluster.pause(follower).unwrap();
+    cluster.restart(host.as_str()).unwrap();
+    sleep(Duration::from_secs(4)).await;
+    let back = async || (listed(&cluster, &leader).await.len() >= 3).then_some(());
+    eventually("the return", back).await;
+    cluster.resume(follower).unwrap();
+    let first = listed(&cluster, follower).await;
+    assert!(first.len() >= 3, "{first:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn without_relays_and_across_a_servers_restart_every_endpoint_stays() {
     let (mut cluster, load) = under_load(common::small_config(3), WEB, 3).await;
     let before = listed(&cluster, "server-1").await;

@@ -165,6 +165,12 @@ impl Hearing {
         overdue.map(|(name, _)| name.clone()).collect()
     }
 
+    /// The hosts that no replica is known to have heard as lately as is usual.
+    pub fn late(&self, now: Mono) -> Vec<HostName> {
+        let late = self.hosts.iter().filter(|(_, host)| now.since(host.alive()) >= USUAL_GAP);
+        late.map(|(name, _)| name.clone()).collect()
+    }
+
     /// For a peer: when this replica itself last heard the host, or if it never has, what it was told.
     pub(super) fn hearsay(&self, now: Mono, name: &HostName) -> Option<Hearsay> {
         let host = self.hosts.get(name)?;

@@ -26,7 +26,7 @@ fn serving(hosts: u32, replicas: u32, program: Program, more: &str) -> World {
 fn listed(world: &World, silent: usize, absence: Absence) -> usize {
     let tasks = || world.ledger.tasks_of(world.job("web"));
     let absences = tasks().take(silent).map(|(_, host)| (host.name().clone(), absence)).collect();
-    let withdrawals = world.survey().withdrawals(&absences, &[].into());
+    let withdrawals = world.survey().withdrawals(&absences, &[].into(), &[].into());
     tasks().filter(|(task, host)| withdrawals.lists(task, host)).count()
 }
 
@@ -40,6 +40,22 @@ fn a_doubtful_silence_takes_only_what_the_others_are_proven_to_carry_and_never_t
     assert_eq!(counts(&light, Absence::Own), [3, 2, 4]);
     assert_eq!(counts(&heavy, Absence::Own), [3, 3, 4]);
     assert_eq!(counts(&light, Absence::Over), [4, 4, 4]);
+}
+
+#[test]
+fn a_silence_of_all_takes_nothing_as_it_begins_or_ends() {
+    let world = serving(4, 4, LIGHT, "");
+    let tasks = || world.ledger.tasks_of(world.job("web"));
+    let hosts: Vec<_> = tasks().map(|(_, host)| host.name().clone()).collect();
+    let listed = |last: Option<Absence>, late: usize| {
+        let silent = hosts[..3].iter().map(|host| (host.clone(), Absence::Unclear));
+        let absences = silent.chain(last.map(|it| (hosts[3].clone(), it))).collect();
+        let late = hosts[..late].iter().cloned().collect();
+        let withdrawals = world.survey().withdrawals(&absences, &[].into(), &late);
+        tasks().filter(|(task, host)| withdrawals.lists(task, host)).count()
+    };
+    assert!(listed(None, 3) < 4);
+    assert_eq!([listed(None, 4), listed(Some(Absence::Over), 3)], [4, 4]);
 }
 
 #[test]
@@ -89,7 +105,7 @@ fn a_returning_host_has_each_replica_listed_once_its_new_agent_has_spoken_of_it(
     let mut look = |world: &World| {
         let mut now = Absences::new();
         let back = world.survey().prolong(&before, &mut now, |_| Some(new));
-        let withdrawals = world.survey().withdrawals(&now, &back);
+        let withdrawals = world.survey().withdrawals(&now, &back, &[].into());
         before = now;
         [0, 1].map(|it| withdrawals.lists(&tasks[it], world.host("h1")))
     };
@@ -162,7 +178,7 @@ fn a_needed_endpoint_is_kept_from_the_very_moment_when_its_host_is_lost() {
     let mut world = serving(1, 1, HEAVY, "");
     let task = world.tasks("web").remove(0);
     let absences = [(world.ledger.host(task.host).name().clone(), Absence::Unclear)];
-    let before = world.survey().withdrawals(&absences.into_iter().collect(), &[].into());
+    let before = world.survey().withdrawals(&absences.into(), &[].into(), &[].into());
     world.commit(Change::SetLost { host: task.host, lost: true });
     assert!(before.lists(&task, world.ledger.host(task.host)));
 }

@@ -222,6 +222,11 @@ impl Hub {
         self.shared.urgent.lock().tracker.hearing.poll(clock::now())
     }
 
+    /// The hosts whose next message is late, whether or not they count as absent yet.
+    pub fn late(&self) -> Vec<HostName> {
+        self.shared.urgent.lock().tracker.hearing.late(clock::now())
+    }
+
     /// See [`Tracker::heard_start`].
     pub fn heard_start(&self, host: &HostName) -> Option<Incarnation> {
         self.shared.urgent.lock().tracker.heard_start(clock::now(), host)

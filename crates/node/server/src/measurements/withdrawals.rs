@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tailbound_ledger::{Ledger, Standing};
+use tailbound_ledger::{Ledger, Standing, Steady};
 use tailbound_planner::Withdrawals;
 use tailbound_wire::{Absence, Absences};
 use tokio::{
-    sync::{Mutex, OnceCell, watch},
+    sync::{Mutex, watch},
     time::{Instant, sleep},
 };
 
@@ -18,13 +18,30 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// With thousands of hosts silent a look is slow, and the next waits this many times as long.
 const REST_FACTOR: u32 = 4;
 
+/// The leader commits an entry every second. A ledger that moves on by more between two looks was stale at the first.
+const LONGEST_STEP: Duration = Duration::from_secs(2);
+
 /// The endpoints that silence has taken away.
 #[derive(Default)]
 pub struct Withdrawn {
     latest: watch::Sender<Arc<Withdrawals>>,
     /// What the last look found. It is held through a look, so that none overtakes a later one.
     absences: Mutex<Absences>,
-    has_asked_peers: OnceCell<()>,
+    /// The ledger's time up to which the looks have kept step with it, since the peers were asked.
+    followed: parking_lot::Mutex<Option<Steady>>,
+    /// Held while they are asked, so that waiting requests share the answer.
+    asking: Mutex<()>,
+}
+
+impl Withdrawn {
+    fn has_followed(&self, now: Steady) -> bool {
+        self.followed.lock().is_some_and(|until| now.since(until) <= LONGEST_STEP)
+    }
+
+    fn note_followed(&self, now: Steady) {
+        let mut followed = self.followed.lock();
+        *followed = followed.max(Some(now));
+    }
 }
 
 /// Runs for as long as the server does.
@@ -36,26 +53,33 @@ pub async fn follow(replica: Arc<Replica>) {
     }
 }
 
-/// The withdrawals, now and as they change. A server that has just started first learns from its
-/// peers which of the hosts in `ledger` are dead.
+/// The withdrawals, now and as they change. A server that has just started, or was away, first learns
+/// from its peers which of the hosts in `ledger` are dead, and judges again by a ledger as late.
 pub async fn subscribe(
     replica: &Arc<Replica>,
     ledger: &Ledger,
 ) -> watch::Receiver<Arc<Withdrawals>> {
-    let ask = async || {
-        for host in ledger.hosts_after("") {
-            match host.standing {
-                Standing::Present => replica.hub.listen_for(host.name()),
-                Standing::Lost => replica.hub.ask_after(host.name()),
-                Standing::Forgotten => {}
-            }
+    let (withdrawn, now) = (&replica.measurements.withdrawn, ledger.stamp().steady);
+    if !withdrawn.has_followed(now) {
+        let _asking = withdrawn.asking.lock().await;
+        if !withdrawn.has_followed(now) {
+            ask_peers(replica, ledger).await;
+            look(replica).await;
+            withdrawn.note_followed(now);
         }
-        replica.hub.ask_peers().await;
-        look(replica).await;
-    };
-    let withdrawn = &replica.measurements.withdrawn;
-    withdrawn.has_asked_peers.get_or_init(ask).await;
+    }
     withdrawn.latest.subscribe()
+}
+
+async fn ask_peers(replica: &Replica, ledger: &Ledger) {
+    for host in ledger.hosts_after("") {
+        match host.standing {
+            Standing::Present => replica.hub.listen_for(host.name()),
+            Standing::Lost => replica.hub.ask_after(host.name()),
+            Standing::Forgotten => {}
+        }
+    }
+    replica.hub.ask_peers().await;
 }
 
 async fn look(replica: &Arc<Replica>) {
@@ -63,14 +87,15 @@ async fn look(replica: &Arc<Replica>) {
     let mut before = withdrawn.absences.lock().await;
     let (server, earlier) = (replica.clone(), before.clone());
     let decide = move || {
-        let mut absences = server.hub.absences();
-        let latest = server.measurements.survey(&server.applied(), |survey| {
+        let (mut absences, ledger) = (server.hub.absences(), server.applied());
+        let late = server.hub.late().into_iter().collect();
+        let latest = server.measurements.survey(&ledger, |survey| {
             let back = survey.prolong(&earlier, &mut absences, |host| server.hub.heard_start(host));
-            survey.withdrawals(&absences, &back)
+            survey.withdrawals(&absences, &back, &late)
         });
-        (absences, latest)
+        (absences, latest, ledger.stamp().steady)
     };
-    let Ok((absences, latest)) = tokio::task::spawn_blocking(decide).await else { return };
+    let Ok((absences, latest, now)) = tokio::task::spawn_blocking(decide).await else { return };
     for (host, absence) in absences.iter().filter(|(host, it)| before.get(*host) != Some(it)) {
         if *absence == Absence::Own {
             tracing::info!("{host} is silent; its endpoints go, where others can take over");
@@ -79,5 +104,8 @@ async fn look(replica: &Arc<Replica>) {
     *before = absences;
     if **withdrawn.latest.borrow() != latest {
         withdrawn.latest.send_replace(Arc::new(latest));
+    }
+    if withdrawn.has_followed(now) {
+        withdrawn.note_followed(now);
     }
 }

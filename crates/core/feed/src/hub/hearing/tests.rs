@@ -123,6 +123,15 @@ fn a_replica_that_was_deaf_or_has_just_started_blames_nobody_until_it_hears_othe
 }
 
 #[test]
+fn when_all_fall_silent_all_are_late_before_the_first_is_absent() {
+    let mut rig = Rig::new();
+    let late = |rig: &Rig| rig.0.late(Mono(rig.1 * 100_000_000)).len();
+    assert_eq!(late(&rig), 0);
+    while rig.run(1, 0..0, |_| None).is_empty() {}
+    assert_eq!(late(&rig), 12);
+}
+
+#[test]
 fn what_waited_for_a_paused_replica_revives_no_host() {
     let (mut rig, name) = (Rig::new(), "h0".parse().unwrap());
     let (paused, resumed) = (Mono(rig.1 * 100_000_000), Mono((rig.1 + 100) * 100_000_000));
