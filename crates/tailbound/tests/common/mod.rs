@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use tailbound_client::api::{Applied, Task};
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_model::JobSpec;
+use tokio::net::TcpSocket;
 
 /// The program under test.
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tailbound");
@@ -62,6 +63,23 @@ pub fn run_offline(cluster: &Cluster, server: &str, flags: &[&str]) -> std::proc
     let join = argv.iter().position(|word| word == "--join").unwrap();
     argv.splice(join..join + 2, flags.iter().map(|flag| (*flag).to_owned()));
     std::process::Command::new(&argv[0]).args(&argv[1..]).output().unwrap()
+}
+
+/// A socket that does not listen, so a server can bind its port too but nobody is given it by chance.
+pub fn hold_a_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
+}
+
+/// Removes a host that the test has given another `name`, by which the janitor would not find it.
+pub fn tear_down_renamed(cluster: &mut Cluster, host: &str, name: &str) {
+    cluster.kill(host).unwrap();
+    let mut teardown = cluster.command();
+    teardown.args(["agent-teardown", "--with-volumes", "--name", name, "--data-dir"]);
+    let output = teardown.arg(&cluster.node(host).data_dir).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
 
 /// Repeats `check` until it gives something.

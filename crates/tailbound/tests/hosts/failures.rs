@@ -109,6 +109,12 @@ async fn a_task_that_ends_with_no_keeper_alive_keeps_its_exit_code_and_its_last_
     cluster.pause(HOST).unwrap();
     kill(keeper).await;
     cluster.kill(HOST).unwrap();
+    let output = fs::read_link(format!("/proc/{}/fd/1", batch.pid.unwrap())).unwrap();
+    eventually("the reaper to take over", async || {
+        let mut open = fs::read_dir(format!("/proc/{parent}/fd")).unwrap().flatten();
+        open.find(|it| fs::read_link(it.path()).is_ok_and(|file| file == output))
+    })
+    .await;
     scratch.touch("go");
     until_dead(batch.pid.unwrap()).await;
     cluster.restart(HOST).unwrap();
@@ -184,8 +190,9 @@ async fn on_an_empty_disk_old_tasks_are_dead_before_they_start_again() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_adopted_service_is_still_measured() {
     let mut cluster = common::start(small_config(1)).await;
+    // Like an SDK, it drops what it cannot send, and so outlives however slow a restart.
     let job = "name = 'traced'\npromise = 'p99 < 1s at 100 rps'\ncpu = 0.2\n\
-               command = ['tailbound', 'lab', 'spans', '--rate', '100']";
+               command = ['tailbound', 'lab', 'spans', '--rate', '100', '--lossy']";
     common::submit(&cluster, job).await;
     let task = ready_task(&cluster, "traced").await;
     cluster.kill(HOST).unwrap();
@@ -201,6 +208,8 @@ async fn an_adopted_service_is_still_measured() {
     })
     .await;
     assert_eq!(ready_task(&cluster, "traced").await.pid, task.pid);
+    let said = logs_with(&cluster, "traced", "seed").await;
+    assert!(!said.contains("status 4"), "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,7 +5,11 @@ use std::{fs, time::Duration};
 use rustix::process::Signal;
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_model::TaskState;
-use tokio::{io::AsyncWriteExt, net::TcpListener, time::sleep};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
+    time::sleep,
+};
 
 use crate::{
     common::{self, eventually, small_config},
@@ -87,13 +91,14 @@ async fn a_timeout_fails_the_task_that_outlived_it_with_no_keeper_alive() {
     scratch.submit(&cluster, "slow", WAITER, &fields).await;
     let running = task_in(&cluster, "slow", TaskState::Running).await;
     let keeper = keeper_of(&running);
+    let overran = work_folder(&running).join(format!("../../private/tasks/{}/overran", running.id));
     // In this order neither applies the floor, which would leave the task frozen.
     let pid = rustix::process::Pid::from_raw(keeper as i32).unwrap();
     rustix::process::kill_process(pid, rustix::process::Signal::STOP).unwrap();
     cluster.pause("host-1").unwrap();
     kill(keeper).await;
     cluster.kill("host-1").unwrap();
-    sleep(LIMIT + Duration::from_secs(2)).await;
+    eventually("the reaper's word", async || overran.exists().then_some(())).await;
     scratch.touch("go");
     until_dead(running.pid.unwrap()).await;
     cluster.restart("host-1").unwrap();
@@ -143,8 +148,11 @@ async fn a_check_whose_answer_waited_for_a_paused_agent_does_not_fail() {
     for check in 0..4 {
         let accepted = tokio::time::timeout(Duration::from_secs(60), listener.accept()).await;
         let (mut stream, _) = accepted.unwrap().unwrap();
-        stream.readable().await.unwrap();
-        let _request = stream.try_read(&mut [0; 4096]);
+        // An answer that comes before its question fails the check.
+        let mut request = Vec::new();
+        while !request.ends_with(b"\r\n\r\n") {
+            assert_ne!(stream.read_buf(&mut request).await.unwrap(), 0);
+        }
         if check == 1 {
             cluster.pause("host-1").unwrap();
         }

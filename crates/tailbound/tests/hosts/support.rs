@@ -105,8 +105,9 @@ pub async fn ready_task(cluster: &Cluster, job: &str) -> Task {
 pub async fn logs_with(cluster: &Cluster, job: &str, text: &str) -> String {
     eventually(&format!("{text:?} in the logs of {job}"), async || {
         let logs = cluster.client().logs(job, LogQuery::default()).await.ok()?;
+        let failed = logs.logs.iter().any(|log| log.error.is_some());
         let all: String = logs.logs.into_iter().map(|log| log.text).collect();
-        all.contains(text).then_some(all)
+        (all.contains(text) && !(failed && all.is_empty())).then_some(all)
     })
     .await
 }

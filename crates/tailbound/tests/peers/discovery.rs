@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    net::TcpListener,
     path::{Path, PathBuf},
     process::Stdio,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,7 +10,10 @@ use std::{
 use serde_json::{Value, json};
 use tailbound_client::api::{HostState, LatencyQuery, NewToken, Role, RolloutState};
 use tailbound_devcluster::{Cluster, Config};
-use tokio::process::{Child, Command};
+use tokio::{
+    net::TcpSocket,
+    process::{Child, Command},
+};
 
 use crate::common;
 
@@ -25,8 +27,10 @@ const SERVICE: &str = r#"
     spans = { exclude = ["GET /ready"] }
 "#;
 
-fn free_address() -> String {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+fn free_address() -> (TcpSocket, String) {
+    let port = common::hold_a_port();
+    let address = port.local_addr().unwrap().to_string();
+    (port, address)
 }
 
 fn http() -> reqwest::Client {
@@ -76,7 +80,7 @@ async fn start_traefik(cluster: &Cluster, address: &str) -> Child {
 #[tokio::test(flavor = "multi_thread")]
 async fn no_request_through_traefik_fails_during_a_deploy_or_a_drain() {
     let cluster = common::start(Config { servers: 1, relays: 1, ..common::config() }).await;
-    let (client, address, http) = (cluster.client(), free_address(), http());
+    let (client, (_port, address), http) = (cluster.client(), free_address(), http());
     let _traefik = start_traefik(&cluster, &address).await;
     common::submit(&cluster, SERVICE).await;
     let first_tasks = common::ready_tasks(&cluster, "web", 2).await;
@@ -121,11 +125,12 @@ async fn no_request_through_traefik_fails_during_a_deploy_or_a_drain() {
 struct Prometheus {
     address: String,
     _process: Child,
+    _port: TcpSocket,
 }
 
 impl Prometheus {
     async fn start(cluster: &Cluster) -> Self {
-        let (api, address) = (&cluster.target().addresses[0], free_address());
+        let (api, (_port, address)) = (&cluster.target().addresses[0], free_address());
         // Prometheus 2.42 leaves the scheme out of discovery requests unless it is named.
         let authorization = json!({"type": "Bearer", "credentials": reader_token(cluster).await});
         let discovery = json!({
@@ -151,7 +156,7 @@ impl Prometheus {
             format!("--web.listen-address={address}"),
             "--enable-feature=native-histograms".into(),
         ];
-        Self { _process: start("prometheus", &args), address }
+        Self { _process: start("prometheus", &args), _port, address }
     }
 
     /// The series that `query` yields.

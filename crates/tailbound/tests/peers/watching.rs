@@ -155,7 +155,8 @@ async fn a_request_that_a_task_passes_to_its_own_port_counts_once() {
 #[tokio::test(flavor = "multi_thread")]
 async fn requests_that_a_task_passes_on_from_an_undeclared_port_count() {
     let cluster = common::start(common::small_config(1)).await;
-    let free = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let port = common::hold_a_port();
+    let free = port.local_addr().unwrap();
     let fields = format!(
         "ready = {{ tcp = true }}\nports = {{ app = 0 }}\nenv = {{ FRONT = '{}' }}",
         free.port()

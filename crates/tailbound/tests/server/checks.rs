@@ -43,7 +43,7 @@ async fn a_server_that_is_dead_or_held_fails_the_checks_on_any_server() {
     await_fault(&cluster, via, out, "does not answer").await;
 
     // With no log, nobody to ask and a port that nobody calls, it answers but takes no part.
-    let (usual, port) = (cluster.node(out).argv.clone(), crate::rehearsal::hold_a_port());
+    let (usual, port) = (cluster.node(out).argv.clone(), common::hold_a_port());
     std::fs::remove_dir_all(cluster.node(out).data_dir.join("raft")).unwrap();
     let own = cluster.node(out).api.clone().unwrap();
     crate::old_disks::set_flag(&mut cluster, out, "--join", own);

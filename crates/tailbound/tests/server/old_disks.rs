@@ -6,11 +6,12 @@ use serde_json::Value;
 use tailbound_devcluster::Cluster;
 
 use crate::{
-    common, hollow_cluster,
+    common::{self, hold_a_port},
+    hollow_cluster,
     http::{Api, SERVICE},
     job_names,
     membership::wait_for_voters,
-    rehearsal::{Spare, hold_a_port},
+    rehearsal::Spare,
 };
 
 const SERVERS: [&str; 3] = ["server-1", "server-2", "server-3"];

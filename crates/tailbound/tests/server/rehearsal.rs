@@ -11,7 +11,8 @@ use tailbound_devcluster::Cluster;
 use tokio::net::TcpSocket;
 
 use crate::{
-    common, hollow_cluster,
+    common::{self, hold_a_port},
+    hollow_cluster,
     http::{Api, SERVICE},
     job_names,
 };
@@ -71,14 +72,6 @@ impl Drop for Spare {
     fn drop(&mut self) {
         self.stop();
     }
-}
-
-/// A socket that does not listen, so a server can bind its port too but nobody is given it by chance.
-pub fn hold_a_port() -> TcpSocket {
-    let socket = TcpSocket::new_v4().unwrap();
-    socket.set_reuseaddr(true).unwrap();
-    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    socket
 }
 
 fn complaint(output: &Output) -> String {

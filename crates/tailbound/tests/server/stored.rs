@@ -1,8 +1,9 @@
 //! Data written by released versions opens whole. `scripts/store-data-folder` makes the archives.
 
-use std::{fs, net::TcpListener, path::Path, process::Command};
+use std::{fs, path::Path, process::Command};
 
 use serde_json::Value;
+use tokio::{net::TcpSocket, process::Child};
 
 use crate::{common, http::Api};
 
@@ -29,9 +30,9 @@ fn unpack(archive: &Path) -> tempfile::TempDir {
 }
 
 /// `first` holds the flags of a run that prepares the data folder, if one is needed.
-fn serve(stored: &Path, folder: &str, first: &[&str]) -> (tokio::process::Child, Api) {
-    let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [api, peer, feed] = listeners.map(|port| port.local_addr().unwrap().to_string());
+fn serve(stored: &Path, folder: &str, first: &[&str]) -> (Child, [TcpSocket; 3], Api) {
+    let ports = [(); 3].map(|()| common::hold_a_port());
+    let [api, peer, feed] = ports.each_ref().map(|port| port.local_addr().unwrap().to_string());
     let server = || {
         let mut server = Command::new(common::PROGRAM);
         server.args([
@@ -57,11 +58,11 @@ fn serve(stored: &Path, folder: &str, first: &[&str]) -> (tokio::process::Child,
     let server = tokio::process::Command::from(server()).kill_on_drop(true).spawn().unwrap();
 
     let token = fs::read_to_string(stored.join("token")).unwrap();
-    (server, Api::new(format!("http://{api}"), None, &token))
+    (server, ports, Api::new(format!("http://{api}"), None, &token))
 }
 
 async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
-    let (_server, api) = serve(stored, folder, first);
+    let (_server, _ports, api) = serve(stored, folder, first);
     let answers: Value =
         serde_json::from_slice(&fs::read(stored.join("answers.json")).unwrap()).unwrap();
     for (path, then) in answers.as_object().unwrap() {
@@ -98,7 +99,7 @@ async fn a_job_of_which_only_a_record_is_left_still_has_its_latency() {
         unpack(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/server/stopped-job.tar.gz"));
     let report: Value =
         serde_json::from_slice(&fs::read(stored.path().join("report.json")).unwrap()).unwrap();
-    let (_server, api) = serve(stored.path(), "data", &[]);
+    let (_server, _ports, api) = serve(stored.path(), "data", &[]);
     api.until(200, "GET /v1/jobs/web", "").await;
     let line = format!("GET /v1/jobs/web/latency?from={}&to={}", report["from"], report["to"]);
     let answer = api.until(200, &line, "").await;

@@ -1,0 +1,14 @@
+# FLK-2: tests that failed now and then on a loaded machine
+
+**Found by** a model, which ran the tests again and again on busy CPUs. Each cause was in the test, and not in the product.
+
+**`stalls::a_check_whose_answer_waited_for_a_paused_agent_does_not_fail`** failed in 3 of 10 runs. It answers a `live` check in the task's place, and took `readable()` to mean that the question had come.
+tokio may report that of a new connection with nothing to read. So the answer could come first, which rightly fails the check. It now reads the question. The first guess, a check that timed out after the test had stopped answering, was wrong.
+
+**`failures::an_adopted_service_is_still_measured`** failed in 2 of 56 runs. Its source of spans exits when an export has failed for 6 s, and the agent's restart took longer. The source now drops such spans, as an SDK does.
+A refusal of its token would have ended it too, so the test looks for one in its log.
+
+**`failures::a_task_that_ends_with_no_keeper_alive_…`** had failed once, and did not in 33 runs, so its cause is not known. Two races were closed. The task could end in the moment between the keeper's death and the reaper's opening of its output,
+in which the product does lose the last words ([K13](K13.md)). And a log that could not be fetched was taken for an empty one.
+
+**Not seen to fail.** A test slept where it can wait for the reaper's note of a timeout. Four let go of a port before its program had bound it. Two that rename a host left its cgroups and its folder behind.
