@@ -24,7 +24,9 @@ Tasks are then the agent's own user, and can read its keys. This stays, because 
 
 - **Hiding the folder** in a user and mount namespace was tried by hand. The key could no longer be read. But the task could still edit the script that starts
   the agent, and so have the key at the next start. It also saw root's files as `nobody`'s, which programs that check owners refuse.
-- **Landlock** was not tried. It only lists what is allowed, so it would have to name every path that a bare command may write, and leave out the user's start-up
+- **Landlock** was tried by hand too, with reading allowed everywhere but in the agent's folder. The key could no longer be read, but nor could a file that the task had just
+  made in the folder above, and the start script could still be edited. To close that, it would have to name every path that a bare command may write, and leave out the user's start-up
   files, scheduled commands and session bus. That is a container, which already needs root.
+- **Subordinate user ids** were not tried. They need a set-user-id helper and a range that root has granted, and tasks would lose the user's own files, which they have today.
 
 An agent without root names the gap in `tailbound hosts`, and the package runs it as root.
