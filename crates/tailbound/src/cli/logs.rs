@@ -18,8 +18,8 @@ use crate::{
     terminal::{self, DIM, Text, WARN, note, say, say_json, say_json_line},
 };
 
-/// A task that never ends its line must not fill our memory.
-const MAX_LINE_BYTES: usize = 64 << 10;
+/// A task that never ends its line must not fill our memory. A host keeps no more of a log than this.
+const MAX_LINE_MIB: usize = 10;
 /// Requests in flight for the tasks that the first answer has no room for. One host may have them all.
 const READS_AT_ONCE: usize = 2;
 
@@ -246,7 +246,10 @@ impl LogPrinter {
         }
         text += &log.text;
         let finished = text.rfind('\n').map_or(0, |newline| newline + 1);
-        if more_may_come && (1..MAX_LINE_BYTES).contains(&(text.len() - finished)) {
+        if more_may_come && text.len() - finished > MAX_LINE_MIB << 20 {
+            let warning = format!("task {source}: split a line of over {MAX_LINE_MIB} MiB");
+            note(Text::styled(WARN, warning));
+        } else if more_may_come && finished < text.len() {
             self.unfinished.insert(log.task, text.split_off(finished));
         }
         let prefix = if self.prefixed { format!("{source} | ") } else { String::new() };

@@ -77,6 +77,16 @@ async fn follow_holds_a_line_until_it_or_its_task_ends() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn all_prints_a_line_whole_that_takes_several_answers() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    scratch.submit(&cluster, "wide", "printf '%0400000d\\n' 1 2 3", "tasks = 1").await;
+    task_in(&cluster, "wide", TaskState::Succeeded).await;
+    let mut child = logs(&cluster, &["wide", "--all"]);
+    assert_eq!(Vec::from_iter(lines(&mut child).map(|line| line.len())), [400_000; 3]);
+    assert_eq!(end(child), "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_reader_that_falls_behind_is_told_how_much_it_missed() {
     let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
     scratch.submit(&cluster, "flood", "seq 2500000", "tasks = 1").await;
