@@ -150,7 +150,10 @@ pub struct Join {
     debts: Debts,
     unknown: Unknown,
     rounds: Rounds,
+    /// Those that count for nothing, as their clients left in time.
     leavers: Leavers,
+    /// Those that were good but for a slow reader, whose time is in their spans.
+    slow_readers: Leavers,
     polls: Polls,
     /// Present if it has no promise.
     regulars: Option<Regulars>,
@@ -178,6 +181,7 @@ impl Join {
             unknown: Unknown::default(),
             rounds: Rounds::default(),
             leavers: Leavers::default(),
+            slow_readers: Leavers::default(),
             sampler: Sampler::None,
             stall: Stall::default(),
             polls: Polls::default(),
@@ -368,7 +372,7 @@ impl Join {
                 self.found.by_span.push(timed.span);
                 self.found.in_gaps += 1;
             } else if timed.span.role == Role::Served {
-                self.release_span(now, timed.span);
+                self.release_span(now, timed);
             }
             false
         });
@@ -377,10 +381,6 @@ impl Join {
 
     fn is_bad(&self, exchange: &Exchange) -> bool {
         exchange.took > self.tightest || exchange.outcome != Outcome::Answered
-    }
-
-    fn is_bad_span(&self, span: &Span) -> bool {
-        span.duration > self.tightest || span.failed
     }
 
     /// An exchange and its span.
@@ -409,7 +409,8 @@ impl Join {
             Sight::Opaque => timed.end.since(exchange.answered) >= STILL_SENDING,
             Sight::Shared => true,
         };
-        if unfinished || exchange.cut_short {
+        // A span lasts until its reply is written, however slowly that is read.
+        if unfinished && (exchange.sight == Sight::Shared || !exchange.cut_short) {
             exchange.took = (exchange.took + timed.end.since(exchange.answered)).max(span.duration);
         }
         if span.failed && exchange.outcome == Outcome::Answered {
@@ -454,6 +455,13 @@ impl Join {
             self.found.untraced += u64::from(failed && self.polls.is_muted_by_guess(&exchange));
             return false;
         }
+        if !bad
+            && exchange.cut_short
+            && exchange.sight == Sight::Opaque
+            && self.signs.has_spans(now)
+        {
+            self.slow_readers.add(now, exchange);
+        }
         if !bad {
             self.debts.charge(&mut exchange);
         }
@@ -464,8 +472,10 @@ impl Join {
     }
 
     /// A span that has found no exchange.
-    fn release_span(&mut self, now: Mono, span: Span) {
-        let bad = self.is_bad_span(&span);
+    fn release_span(&mut self, now: Mono, timed: &Timed) {
+        let span = timed.span;
+        let is_late = span.duration > self.tightest && !self.slow_readers.claim(timed);
+        let bad = is_late || span.failed;
         self.signs.count_orphan();
         match self.credit.spend(bad) {
             None => self.found.by_span.push(span),

@@ -105,7 +105,9 @@ impl Polls {
         pair: bool,
     ) -> bool {
         let is_long = exchange.outcome == Outcome::Answered && exchange.took > limit.max(LONG);
-        if is_long && pair && (exchange.kind != 0 || self.was_overtaken(exchange)) {
+        // What holds requests up can hold their spans up too, so that none has come shows little.
+        let is_traced = exchange.kind != 0 && self.score(exchange) == SURE;
+        if is_long && pair && !is_traced && self.was_overtaken(exchange) {
             self.vote(now, exchange, false, true);
             if exchange.kind == 0 || self.is_muted(exchange) {
                 self.last_poll = Some(now);

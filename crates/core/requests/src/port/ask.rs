@@ -84,6 +84,8 @@ pub(crate) struct Ask {
     pub may_starve: bool,
     /// Whether its reply may pass others. If it waits behind them, it may not have been ready.
     pub is_interleaved: bool,
+    /// Whether it is a stream that has been answered, and waits only to show an error.
+    pub is_streaming: bool,
     pub end: End,
     /// When its clock last started. What it showed before that is in its record.
     pub since: Mono,

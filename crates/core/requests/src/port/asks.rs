@@ -148,6 +148,13 @@ impl Talk<'_> {
         }
     }
 
+    /// The service has answered a handshake in another protocol. If it serves others, the caller is wrong.
+    pub fn turn_away(&mut self) {
+        if self.port.half_closers.are_others_served {
+            self.finish_prelude();
+        }
+    }
+
     /// More of the request at `place` has come.
     pub fn more(&mut self, place: usize, complete: bool) {
         if let Some(ask) = self.asks.queue.get_mut(place) {
@@ -170,7 +177,9 @@ impl Talk<'_> {
 
     /// Notes `bytes` of the reply to the request at `place`.
     pub fn reply(&mut self, place: usize, bytes: usize) {
-        let Some(ask) = self.asks.queue.get_mut(place) else { return };
+        let Some(ask) = self.asks.queue.get_mut(place).filter(|it| !it.is_streaming) else {
+            return;
+        };
         let has_waited = ask.reply(self.at, bytes, &self.asks.flow);
         let (age, took) = (self.at.since(ask.record.opened), ask.ending(self.at).took);
         // One whose pace is mostly the service's may yet become late.

@@ -1,4 +1,8 @@
-//! One stream of HTTP/2: its room to send in, and where its first gRPC messages end.
+//! One stream of HTTP/2: its room to send in, its deadline, and where its first gRPC messages end.
+
+use std::{num::NonZeroU32, time::Duration};
+
+use super::number;
 
 /// The bytes before each gRPC message: whether it is compressed, and its length.
 pub(super) const MESSAGE_PREFIX: usize = 5;
@@ -27,11 +31,32 @@ pub(crate) struct Call {
     first: [First; 2],
     /// Whether it is gRPC, if its type could be read.
     grpc: Option<bool>,
+    /// How many microseconds its caller will wait.
+    timeout: Option<NonZeroU32>,
+}
+
+/// The microseconds in a `grpc-timeout`, unless they are very many.
+pub(super) fn timeout(value: &[u8]) -> Option<NonZeroU32> {
+    let (unit, count) = value.split_last()?;
+    let time = match (unit, number(count)?) {
+        (b'n', count) => Duration::from_nanos(count),
+        (b'u', count) => Duration::from_micros(count),
+        (b'm', count) => Duration::from_millis(count),
+        (b'S', count) => Duration::from_secs(count),
+        (b'M', count) => Duration::from_secs(60 * count),
+        _ => return None,
+    };
+    NonZeroU32::new(time.as_micros().try_into().ok()?)
 }
 
 impl Call {
-    pub(super) fn new(grpc: Option<bool>) -> Self {
-        Self { grpc, ..Self::default() }
+    pub(super) fn new(grpc: Option<bool>, timeout: Option<NonZeroU32>) -> Self {
+        Self { grpc, timeout, ..Self::default() }
+    }
+
+    /// Whether its caller's deadline has come at this `age`. A service's timer may be a little early.
+    pub(super) fn is_expired(&self, age: Duration) -> bool {
+        self.timeout.is_some_and(|it| age >= Duration::from_micros(it.get().into()) * 7 / 8)
     }
 
     /// Takes data of this `length` from `side`, with as much of its `start` as a prefix has.

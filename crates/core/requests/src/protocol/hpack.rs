@@ -30,6 +30,7 @@ pub(super) enum Name {
     Other,
     /// It was defined before the connection was first seen. The number tells it from others that were.
     Unknown(u32),
+    GrpcTimeout,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -179,7 +180,7 @@ impl Name {
             Self::Status => 3,
             Self::ContentType => 4,
             Self::GrpcStatus => 5,
-            Self::Other => 6,
+            Self::Other | Self::GrpcTimeout => 6,
             Self::Unknown(_) => 7,
         }
     }
@@ -192,6 +193,7 @@ fn named(name: &[u8]) -> Name {
         b":status" => Name::Status,
         b"content-type" => Name::ContentType,
         b"grpc-status" => Name::GrpcStatus,
+        b"grpc-timeout" => Name::GrpcTimeout,
         _ => Name::Other,
     }
 }

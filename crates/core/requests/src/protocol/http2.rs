@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Framing,
-    call::{Call, MESSAGE_PREFIX},
+    call::{self, Call, MESSAGE_PREFIX},
     hpack::{Decoder, Name, Table},
     http1::is_event_stream,
     number,
@@ -29,6 +29,7 @@ const INITIAL_WINDOW_SIZE: [u8; 2] = [0, 4];
 /// Trailers that cannot be read are those of success once so many calls in a row that gave a message
 /// have had the same.
 const USUAL: u8 = 4;
+const DEADLINE_EXCEEDED: u64 = 4;
 
 /// The sides, by who sends.
 const CLIENT: usize = 0;
@@ -160,6 +161,12 @@ fn place_of(stream: u32, talk: &mut Talk<'_>) -> usize {
     talk.queue().binary_search_by_key(&stream, |ask| ask.id).unwrap_or(usize::MAX)
 }
 
+/// Whether the caller's own deadline has come. The service's timer races the caller's to end such a call.
+fn is_expired(place: usize, talk: &mut Talk<'_>) -> bool {
+    let at = talk.at;
+    talk.queue().get(place).is_some_and(|ask| ask.call.is_expired(at.since(ask.record.opened)))
+}
+
 /// A frame's body, once all of it has come.
 fn body(frame: Frame, data: Data<'_>) -> Result<&[u8], Step> {
     data.seen.get(HEADER_BYTES..HEADER_BYTES + frame.length).ok_or(Step::Need)
@@ -191,7 +198,7 @@ impl Http2 {
                 None => {}
             },
             DATA => self.begin_data(side, frame, data, talk)?,
-            RST_STREAM if side == CLIENT => talk.abandon(place),
+            RST_STREAM if side == CLIENT || is_expired(place, talk) => talk.abandon(place),
             RST_STREAM if talk.queue().get(place).is_some_and(Ask::may_be_over) => {
                 talk.finish(place)
             }
@@ -210,7 +217,7 @@ impl Http2 {
                 side.decoder.inherit(table);
             }
         }
-        let ([method, path], mut grpc) = (&mut self.names, None);
+        let ([method, path], mut grpc, mut timeout) = (&mut self.names, None, None);
         method.clear();
         path.clear();
         let mut is_read = true;
@@ -218,6 +225,7 @@ impl Http2 {
             Name::Method => method.extend(value),
             Name::Path => path.extend(value),
             Name::ContentType => grpc = Some(value.starts_with(b"application/grpc")),
+            Name::GrpcTimeout => timeout = call::timeout(value),
             name => is_read &= !matches!(name, Name::Unknown(_)),
         })?;
         if first.stream <= self.latest_stream {
@@ -231,7 +239,7 @@ impl Http2 {
             !is_read && (path.is_empty() || method.is_empty()) && talk.port.has_filter();
         let ask = talk.open(Sight::Plain, names);
         (ask.id, ask.complete) = (first.stream, first.has(END_STREAM));
-        (ask.call, ask.may_be_excluded) = (Call::new(grpc), may_be_excluded);
+        (ask.call, ask.may_be_excluded) = (Call::new(grpc, timeout), may_be_excluded);
         ask.is_interleaved = true;
         Ok(())
     }
@@ -249,7 +257,7 @@ impl Http2 {
 
     fn reply_headers(&mut self, first: Frame, talk: &mut Talk<'_>) -> Result<(), Step> {
         let (mut failed, mut stream, mut has_status, mut has_grpc_status) = Default::default();
-        let mut unread = None::<u32>;
+        let (mut unread, mut timed_out) = (None::<u32>, false);
         self.sides[SERVICE].decode(|name, value| match name {
             Name::Status => {
                 (has_status, failed) = (true, number(value).is_some_and(is_http_failure))
@@ -257,6 +265,7 @@ impl Http2 {
             Name::GrpcStatus => {
                 (has_grpc_status, failed) =
                     (true, failed || number(value).is_some_and(is_grpc_failure));
+                timed_out = number(value) == Some(DEADLINE_EXCEEDED);
             }
             Name::ContentType => stream = is_event_stream(value),
             Name::Unknown(entry) => unread = Some(hash(unread.unwrap_or(0) ^ entry, value)),
@@ -274,6 +283,10 @@ impl Http2 {
             }
             Some(_) if !has_status && ask.record.bytes == 0 => ask.record.sight = Sight::Opaque,
             _ => {}
+        }
+        if timed_out && is_expired(place, talk) {
+            talk.abandon(place);
+            return Ok(());
         }
         if failed {
             talk.mark_failed(place);
@@ -312,7 +325,7 @@ impl Http2 {
         let Some(ask) = talk.queue().get_mut(place) else { return Ok(()) };
         // A second message makes it a stream, which was answered by the first.
         if side == SERVICE && ask.may_be_over() && length > 0 {
-            talk.finish(place);
+            ask.is_streaming = true;
         } else {
             ask.call.add(side, &start[..length.min(start.len())], length);
             self.grpc |= side == CLIENT && ask.call.looks_like_grpc();

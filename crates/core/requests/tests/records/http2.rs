@@ -136,3 +136,43 @@ fn the_last_agents_tables_are_used_unless_an_entry_was_added_in_between() {
     third.ask(0, call(9, CALL_AGAIN, 1)).reply(1, frame(1, 5, 9, b"\x88\xbf\xbe"));
     assert_eq!(third.requests(999), "1!");
 }
+
+#[test]
+fn an_error_soon_after_a_streams_first_message_fails_it_however_many_came_between() {
+    let ended = |more: usize, at, status: &[u8]| {
+        let mut wire = called(1);
+        wire.reply(1, [frame(1, 4, 1, b"\x88"), frame(0, 0, 1, &message(9))].concat());
+        (0..more).for_each(|_| _ = wire.reply(2, frame(0, 0, 1, &message(9))));
+        assert_eq!(wire.take_overdue(at), 0);
+        let trailers = [b"\x00\x0bgrpc-status\x01", status].concat();
+        wire.reply(at, frame(1, 5, 1, &trailers)).requests(999)
+    };
+    for more in [1, 50] {
+        assert_eq!([ended(more, 3, b"2"), ended(more, 200, b"8")], ["1!"; 2]);
+        assert_eq!([ended(more, 200, b"0"), ended(more, 400, b"2")], ["1"; 2]);
+    }
+}
+
+#[test]
+fn a_call_that_ends_at_its_callers_deadline_is_one_that_its_caller_left() {
+    let ended = |timeout: &str, at, ending: &[u8]| {
+        let length = [timeout.len() as u8];
+        let headers = [CALL, b"\x40\x0cgrpc-timeout", &length, timeout.as_bytes()].concat();
+        Wire::open()
+            .ask(0, [PREFACE, &call(1, &headers, 1)].concat())
+            .reply(at, ending)
+            .requests(999)
+    };
+    let status = |code: &[u8]| frame(1, 5, 1, &[b"\x88\x00\x0bgrpc-status\x01", code].concat());
+    for ending in [frame(3, 0, 1, &[0, 0, 0, 8]), status(b"4")] {
+        for timeout in ["30m", "30000u", "31000000n"] {
+            assert_eq!(ended(timeout, 30, &ending), "", "{timeout}");
+        }
+        // The service has run out of time of its own, or has used up the target.
+        for timeout in ["45m", "1S", "99999999H", "", "30"] {
+            assert_eq!(ended(timeout, 30, &ending), "30!", "{timeout}");
+        }
+        assert_eq!(ended("80m", 80, &ending), "80?");
+    }
+    assert_eq!(ended("30m", 30, &status(b"2")), "30!");
+}

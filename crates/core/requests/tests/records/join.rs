@@ -28,6 +28,8 @@ struct Kind {
     traced: f64,
     role: Role,
     span_fails: bool,
+    /// How long a span goes on after the port has counted its request.
+    tail: Duration,
     lag: Duration,
     drift: Duration,
     from_second: u32,
@@ -40,7 +42,7 @@ struct Kind {
 
 fn plain(rate: u32) -> Kind {
     let exchange = Some(Exchange { kind: 1, bytes: 500, ..Exchange::default() });
-    let (wait, lag, drift) = Default::default();
+    let (wait, tail, lag, drift) = Default::default();
     Kind {
         rate,
         wait,
@@ -48,6 +50,7 @@ fn plain(rate: u32) -> Kind {
         traced: 1.0,
         role: Role::Served,
         span_fails: false,
+        tail,
         lag,
         drift,
         from_second: 0,
@@ -118,11 +121,11 @@ fn run(kinds: &[Kind]) -> Outcomes {
                 alerted,
                 ..it
             }));
-            let end = answered + Duration::from_micros(random.random_range(0..100));
+            let end = answered + kind.tail + Duration::from_micros(random.random_range(0..100));
             let end_unix_nanos = (EPOCH + end.since(START) - kind.drift).as_nanos() as u64;
             let span = Span {
                 end_unix_nanos,
-                duration: 2 * MS,
+                duration: 2 * MS + kind.tail,
                 failed: kind.span_fails,
                 role: kind.role,
                 path: 0,
@@ -303,6 +306,48 @@ fn long_polls_with_no_span_and_requests_whose_spans_are_left_out_do_not_count() 
         }
         assert_eq!(polled.caveats, [Caveat::LongPolls]);
         run(&[plain(rate).by(sight), slow]).expect([rate + 5, 5, 0], 0.06);
+    }
+}
+
+#[test]
+fn a_backlog_whose_spans_are_held_up_with_it_is_not_taken_for_long_polls() {
+    for rate in [20, 400] {
+        let queued = Kind { wait: 700 * MS, lag: 2000 * MS, from_second: 2, ..plain(3 * rate) };
+        let found = run(&[plain(rate), queued]);
+        found.expect([rate + 27 * rate / 10, 27 * rate / 10, 0], 0.0);
+        assert_eq!(found.caveats, []);
+    }
+    // A path that has no history, while the whole process stands still.
+    let (mut join, mut late) = (Join::new(START, START, &[TARGET]), 0);
+    for now in (1..=40).map(|tick| START + 100 * MS * tick) {
+        let (age, wall) = (now.since(START), EPOCH + now.since(START));
+        let (took, kind) = if age <= 1000 * MS { (2 * MS, 1) } else { (700 * MS, 2) };
+        let (answered, usual) = (now - 10 * MS, Exchange::default());
+        let exchange = Exchange { opened: answered - took, answered, took, kind, ..usual };
+        let (end_unix_nanos, role) = ((wall - 10 * MS).as_nanos() as u64, Role::Served);
+        let span = Span { end_unix_nanos, duration: MS, failed: false, role, path: 0 };
+        let exchanges = Vec::from_iter((kind == 1 || age == 1800 * MS).then_some(exchange));
+        let traffic = Traffic { exchanges, settled: now, ..Traffic::default() };
+        let spans = Vec::from_iter((kind == 1).then_some(span));
+        let records = join.settle(Clocks { now, wall, fleet: wall }, Some(traffic), &spans);
+        late += records.at_port.iter().map(|it| it.spans.tally(TARGET).unwrap().over).sum::<u64>();
+    }
+    assert_eq!(late, 1);
+}
+
+#[test]
+fn a_slow_readers_time_stays_off_the_clock_although_it_is_in_the_span() {
+    for (sight, tail) in
+        [Sight::Plain, Sight::Opaque].into_iter().flat_map(|it| [(it, 300), (it, 2000)])
+    {
+        let quick = plain(100).by(sight);
+        let slow = Kind { rate: 10, tail: tail * MS, ..quick }.seen(|it| it.cut_short = true);
+        let [requests, late, failed] = run(&[quick, slow]).rates();
+        assert!(
+            (requests, failed) == (110.0, 0.0) && late <= 0.5,
+            "{sight:?}, {tail}: {requests}, {late}"
+        );
+        run(&[quick, Kind { span_fails: true, ..slow }]).expect([110, 0, 10], 0.5);
     }
 }
 

@@ -141,10 +141,10 @@ fn grpc() -> Script {
 
 #[test]
 fn grpc_calls_are_told_apart_and_a_stream_is_answered_by_its_first_message() {
-    check(&grpc(), "2! 4 4! 5 1!");
+    check(&grpc(), "2! 4 4! 1! 5");
     assert_eq!(play(&mut Wire::excluding(&["a/b"]), &grpc()), "");
     // The agent started after the first call, whose headers the later ones refer to.
-    assert_eq!(play(&mut Wire::old(), &grpc().split_off(1)), "2! 4! 5 1!");
+    assert_eq!(play(&mut Wire::old(), &grpc().split_off(1)), "2! 4! 1! 5");
 }
 
 fn redis() -> Script {

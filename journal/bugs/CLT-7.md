@@ -1,0 +1,21 @@
+# CLT-7: a backlog was taken for long polls
+
+## Found by
+
+A model tester.
+
+## How it showed
+
+Behind a blocked Node.js event loop the client had 614 requests late, and Tailbound 363. The same cause hid a hang of 25 s: [CLT-8](CLT-8.md).
+
+## Cause
+
+The blocked loop held its exporter too. Long requests whose spans had not come within 600 ms voted their path down as a long poll, and eight undid any history.
+
+## Fix
+
+A missing span is no vote against a path whose latest requests had spans. For other paths it is one only if later requests overtook the wait, which was already the rule for requests with no path. What is left: a rarely used path at one blocked process of several. Untraced long polls on a path that also has traced requests now count as late.
+
+## Test
+
+`join::a_backlog_whose_spans_are_held_up_with_it_is_not_taken_for_long_polls`. It was seen to fail without the fix, and the tester's script passes.
