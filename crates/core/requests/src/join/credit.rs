@@ -6,6 +6,8 @@ use tailbound_model::Mono;
 
 /// How late a span may come, or how far behind its clock may be, and still not count twice.
 const MEMORY: Duration = Duration::from_secs(300);
+/// A span that lasts longer, and then waits for an export, may come when its exchange is forgotten.
+pub(super) const LONGEST_SPAN: Duration = MEMORY.saturating_sub(Duration::from_secs(10));
 const GRAIN: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]

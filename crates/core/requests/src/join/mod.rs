@@ -20,7 +20,7 @@ mod unknown;
 
 use std::time::Duration;
 
-use credit::Credit;
+use credit::{Credit, LONGEST_SPAN};
 use debts::Debts;
 pub use gaps::Watch;
 use gaps::{Gaps, quiet_end};
@@ -474,6 +474,10 @@ impl Join {
     /// A span that has found no exchange.
     fn release_span(&mut self, now: Mono, timed: &Timed) {
         let span = timed.span;
+        // The port has counted it long ago: as a stream by its head, or as never answered.
+        if span.duration > LONGEST_SPAN && self.signs.has_requests && !self.signs.is_by_spans() {
+            return self.found.other_spans.push(span);
+        }
         let is_late = span.duration > self.tightest && !self.slow_readers.claim(timed);
         let bad = is_late || span.failed;
         self.signs.count_orphan();

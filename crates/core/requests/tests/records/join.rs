@@ -352,6 +352,28 @@ fn a_slow_readers_time_stays_off_the_clock_although_it_is_in_the_span() {
 }
 
 #[test]
+fn a_stream_that_was_answered_at_once_does_not_count_again_by_its_span_however_long_it_lasts() {
+    for lasts in [100, 299, 310, 900] {
+        let (mut join, mut found) = (Join::new(START, START, &[TARGET]), Summary::default());
+        for second in 1..=1000 {
+            let now = START + 1000 * MS * second;
+            let (answered, wall) = (now - 10 * MS, EPOCH + now.since(START));
+            let (opened, took) = (answered - 2 * MS, 2 * MS);
+            let exchange = Exchange { opened, answered, took, kind: 1, ..Exchange::default() };
+            let (end_unix_nanos, role) = ((wall - 10 * MS).as_nanos() as u64, Role::Served);
+            let span = |duration| Span { end_unix_nanos, duration, failed: false, role, path: 0 };
+            let stream = (second == 5 + lasts).then(|| span(1000 * MS * lasts));
+            let spans = Vec::from_iter([span(took)].into_iter().chain(stream));
+            let exchanges = vec![exchange; 1 + usize::from(second == 5)];
+            let traffic = Traffic { exchanges, settled: now, ..Traffic::default() };
+            let records = join.settle(Clocks { now, wall, fleet: wall }, Some(traffic), &spans);
+            records.at_port.iter().chain(&records.by_span).for_each(|it| found.merge(&it.spans));
+        }
+        assert_eq!((found.count(), found.tally(TARGET).unwrap().missed), (1001, 0), "{lasts}");
+    }
+}
+
+#[test]
 fn shared_connections_are_timed_by_spans_or_doubted() {
     let shared = plain(400).by(Sight::Shared);
     let traced = run(&[shared, Kind { rate: 40, wait: 300 * MS, ..shared }]);
