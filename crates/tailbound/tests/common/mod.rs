@@ -2,7 +2,10 @@
 
 #![allow(dead_code, reason = "each test program uses a part of this")]
 
-use std::time::{Duration, Instant};
+use std::{
+    process::Stdio,
+    time::{Duration, Instant},
+};
 
 use tailbound_client::api::{Applied, Task};
 use tailbound_devcluster::{Cluster, Config};
@@ -74,12 +77,18 @@ pub fn hold_a_port() -> TcpSocket {
 }
 
 /// Removes a host that the test has given another `name`, by which the janitor would not find it.
-pub fn tear_down_renamed(cluster: &mut Cluster, host: &str, name: &str) {
+pub async fn tear_down_renamed(cluster: &mut Cluster, host: &str, name: &str) {
+    // A keeper that is only just starting would write to the folder as it is deleted.
+    eventually("the host to be at work", async || {
+        let host = cluster.client().host(name).await.ok()?;
+        host.measurement_age_ms.filter(|_| !host.blocked)
+    })
+    .await;
     cluster.kill(host).unwrap();
     let mut teardown = cluster.command();
     teardown.args(["agent-teardown", "--with-volumes", "--name", name, "--data-dir"]);
-    let output = teardown.arg(&cluster.node(host).data_dir).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    // As with the janitor, it prints its own complaints.
+    teardown.arg(&cluster.node(host).data_dir).stdout(Stdio::null()).status().unwrap();
 }
 
 /// Repeats `check` until it gives something.

@@ -220,7 +220,7 @@ async fn after_a_restore_volumes_wait_for_a_host_that_joined_after_the_backup() 
     let resume = async || (tailbound(&cluster, "volume resume").0 == 0).then_some(());
     eventually("the host's report", resume).await;
     assert!(order(&cluster, "volume list db").contains("late"));
-    common::tear_down_renamed(&mut cluster, "host-2", "late");
+    common::tear_down_renamed(&mut cluster, "host-2", "late").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

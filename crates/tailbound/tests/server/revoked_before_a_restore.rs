@@ -141,5 +141,5 @@ async fn taking_a_name_voids_a_holder_that_enrolled_after_the_backup() {
     restore(&mut cluster);
     enrol(&mut cluster).await;
     until_refused(&cluster, &first, "relay-1", "--listen").await;
-    common::tear_down_renamed(&mut cluster, "host-1", "late");
+    common::tear_down_renamed(&mut cluster, "host-1", "late").await;
 }
