@@ -69,10 +69,7 @@ pub fn restore<S: StateMachine>(
 ) -> Result<Applied<S>, StorageError> {
     let folder = Folder::lock(dir)?;
     let Image { epoch, meta, mut state } = match &order.source {
-        Source::Backup(kept) if kept.is_dir() => salvage(kept, open_state(kept)?)?,
-        Source::Backup(path) => {
-            Image::<S>::decode(path, &fs::read(path).map_err(StorageError::io(path))?)?
-        }
+        Source::Backup(path) => open_backup::<S>(path)?,
         Source::OwnData => salvage(folder.path(), folder.open_data()?)?,
     };
     let local = folder.record().unwrap_or_default();
@@ -102,6 +99,18 @@ pub fn restore<S: StateMachine>(
     };
     begin(&folder, me, version, state.clone(), record)?;
     Ok(Applied { version, state })
+}
+
+/// The epoch and the state that a [`Source::Backup`] holds. This blocks.
+pub fn read_backup<S: StateMachine>(path: &Path) -> Result<(u64, S), StorageError> {
+    open_backup(path).map(|image| (image.epoch, image.state))
+}
+
+fn open_backup<S: StateMachine>(path: &Path) -> Result<Image<S>, StorageError> {
+    match path.is_dir() {
+        true => salvage(path, open_state(path)?),
+        false => Image::decode(path, &fs::read(path).map_err(StorageError::io(path))?),
+    }
 }
 
 /// The server whose folder `dir` is, and the last entry that it knows to be committed, if the folder

@@ -30,7 +30,7 @@ mod upkeep;
 
 pub use disk::forks_kept_in;
 pub use handle::{Config, Consensus};
-pub use history::{OldServers, Restore, Source, inspect, restore};
+pub use history::{OldServers, Restore, Source, inspect, read_backup, restore};
 pub use machine::{Applied, StateMachine};
 pub use member::{Leader, Member, Seat, Seeds};
 pub use outcome::{BackupError, Committed, Hold, ProposeError, Refusal, StartError, StorageError};

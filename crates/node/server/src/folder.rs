@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tailbound_consensus::{Consensus, OldServers, Restore, Source, StorageError};
 use tailbound_ledger::{AccessChange, Change, Command, Entry, Ledger, Stamp, Token};
 use tailbound_model::{Secret, Version, counted};
@@ -139,6 +139,9 @@ impl Folder {
                 self.dir.path().display()
             );
         }
+        if let Some(stored) = stored.as_ref().filter(|_| !options.new_authority) {
+            refuse_retired_authority(source, stored)?;
+        }
         let name = match &stored {
             Some(identity) => identity.name().clone(),
             None => self.owner(options)?.0,
@@ -162,11 +165,7 @@ impl Folder {
         let mut kept = Vec::new();
         let amend = |state: &mut Replicated| {
             let ledger = state.0.ledger_mut();
-            let theirs =
-                ledger.access().authority.as_ref().map(|it| Authority::from_pem(it.expose()));
-            if let (Some(Ok(theirs)), Some(stored)) = (theirs, &stored)
-                && theirs.certificate_pem().trim() == stored.authority_pem().trim()
-            {
+            if stored.as_ref().is_some_and(|stored| has_authority_of(ledger, stored)) {
                 kept = revocations::restore(ledger, &registers);
             }
             ledger.replace_rescue_key(rescue::new_key());
@@ -202,6 +201,27 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+fn has_authority_of(ledger: &Ledger, identity: &Identity) -> bool {
+    let theirs = ledger.access().authority.as_ref().map(|it| Authority::from_pem(it.expose()));
+    matches!(theirs, Some(Ok(it)) if it.certificate_pem().trim() == identity.authority_pem().trim())
+}
+
+/// Only a new epoch replaces an authority, so a folder that was merely initialised takes any backup.
+fn refuse_retired_authority(source: &Source, stored: &Identity) -> Result<()> {
+    let folder_epoch = stored.generation().epoch;
+    if let (Source::Backup(path), 1..) = (source, folder_epoch) {
+        let (epoch, state) = tailbound_consensus::read_backup::<Replicated>(path)
+            .map_err(|error| blame_backup(error, source))?;
+        ensure!(
+            epoch >= folder_epoch || has_authority_of(state.0.ledger(), stored),
+            "the backup has an earlier certificate authority than this folder, and would bring back \
+             that and every token of its time; add --new-authority, or if the backup is of another \
+             cluster, restore it into an empty folder"
+        );
+    }
+    Ok(())
 }
 
 fn announce(name: &NodeName, epoch: u64, ledger: &Ledger, is_rehearsal: bool) {

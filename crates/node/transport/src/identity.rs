@@ -156,6 +156,11 @@ impl Identity {
         &self.0.peer.name
     }
 
+    /// The ledger's version when this node was let in.
+    pub fn generation(&self) -> tailbound_model::Version {
+        self.0.current.load().facts.generation
+    }
+
     /// When the current certificate expires.
     pub fn expires(&self) -> UnixMillis {
         self.0.current.load().facts.expires

@@ -51,6 +51,27 @@ async fn a_change_of_authority_that_was_cut_short_must_be_repeated() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_does_not_bring_a_replaced_authority_back() {
+    let mut cluster = hollow_cluster(1, 1).await;
+    let (backup, ca) =
+        (cluster.dir().join("backup"), cluster.node("server-1").data_dir.join("ca.pem"));
+    fs::write(&backup, cluster.client().snapshot().await.unwrap()).unwrap();
+    cluster.kill("server-1").unwrap();
+    let run = |flags: &[&str]| {
+        let output = common::run_offline(&cluster, "server-1", flags);
+        println!("{output:?}");
+        (output.status.success(), fs::read_to_string(&ca).unwrap())
+    };
+    let (backup, retired) = (backup.to_str().unwrap(), fs::read_to_string(&ca).unwrap());
+    let (_, present) = run(&["--recover", "--new-authority"]);
+    assert_ne!(present, retired);
+    fs::remove_file(cluster.dir().join("join-tokens/server-1")).unwrap();
+    assert_eq!(run(&["--restore", backup]), (false, present));
+    let (succeeded, next) = run(&["--restore", backup, "--new-authority"]);
+    assert!(succeeded && next != retired);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_rescue_token_gets_a_member_its_join_token_while_the_others_wait_for_it() {
     let mut cluster = hollow_cluster(3, 1).await;
     let api = Api::of(&cluster, "server-1");
