@@ -254,9 +254,16 @@ async fn a_server_that_misses_a_host_answers_with_its_peers_count() {
     let second = servers[0].hub.now().0 / 1000;
     close(&hosts, second);
     close(&hosts[1..], second + 1);
+    // So far ahead that it stays unsettled, and is not short.
+    let unsettled = second + 28;
+    let mut recorder = Recorder::default();
+    recorder.record_many(Duration::from_millis(3), false, 7);
+    hosts[1].sketches(None, vec![JobWindow::of_spans(JobId(2), unsettled, recorder.summary())]);
+    let newest = || WindowQuery::requests(JobId(2), unsettled..unsettled + 1, 1);
     eventually("the first server to give the second up", || {
         let settled = servers[0].hub.now().0 / 1000 > second + 5;
-        settled && servers.each_ref().map(counted) == [100, 200]
+        let ahead = servers[1].hub.excerpt(0, u64::MAX).of(JobId(2)).series.requests().count();
+        settled && ahead == 7 && servers.each_ref().map(counted) == [100, 200]
     })
     .await;
     drop(relays);
@@ -266,7 +273,9 @@ async fn a_server_that_misses_a_host_answers_with_its_peers_count() {
         loop {
             let query = WindowQuery::requests(JOB, second..second + 2, 1);
             let windows = servers[0].hub.latency(query).await;
-            if windows.iter().map(|w| (w.sketch.count(), w.coverage)).eq([(100, 1.0); 2]) {
+            if windows.iter().map(|w| (w.sketch.count(), w.coverage)).eq([(100, 1.0); 2])
+                && servers[0].hub.latency(newest()).await.iter().map(|w| w.sketch.count()).eq([7])
+            {
                 return;
             }
             sleep(Duration::from_millis(20)).await;

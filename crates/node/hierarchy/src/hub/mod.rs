@@ -112,6 +112,8 @@ struct Shared {
     /// Whether the archive has everything that any peer's had, when they were last compared.
     compared: AtomicBool,
     compare_now: Notify,
+    /// When a peer last had more of a window that was short here.
+    found_behind: Mutex<Option<Mono>>,
     /// Whether it has had the time to copy a peer's history since it started.
     caught_up: watch::Sender<bool>,
     clock: Mutex<FleetClock>,
@@ -159,6 +161,7 @@ impl Hub {
             started: now,
             compared: AtomicBool::new(false),
             compare_now: Notify::new(),
+            found_behind: Mutex::default(),
             caught_up: watch::Sender::new(false),
             clock: Mutex::new(FleetClock::new(own)),
             peer_beacons: Mutex::default(),

@@ -3,13 +3,14 @@
 //! Resends and copies make every history whole in the end. This covers the seconds until then.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use tailbound_feed::{Member, Opening, Window, WindowQuery};
-use tailbound_transport::{Receiver, Role, Sender, connect};
+use tailbound_transport::{Receiver, Role, Sender, clock, connect};
 use tokio::{task::JoinSet, time::timeout};
 
 use super::Shared;
@@ -17,19 +18,29 @@ use crate::link::Broken;
 
 /// What a peer that is paused or cut off adds to a query for short windows.
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
+/// A replica that was behind may lack the newest seconds too, which do not count as short until they have settled.
+const SETTLING: Duration = Duration::from_secs(6);
 
 impl Shared {
     pub(super) async fn fullest_windows(self: &Arc<Self>, query: WindowQuery) -> Vec<Window> {
         let (mut windows, short) = self.own_windows(query.clone()).await;
-        if !short {
+        let was_behind =
+            self.found_behind.lock().is_some_and(|at| clock::now().since(at) < SETTLING);
+        if !short && !was_behind {
             return windows;
         }
+        let count = |window: &Window| (window.start, window.sketch.count());
+        let lacking: BTreeMap<_, _> = windows.iter().filter(|it| it.short).map(count).collect();
         let ask = |peer| timeout(PEER_TIMEOUT, self.clone().ask_peer(peer, query.clone()));
         let mut answers: JoinSet<_> = self.peers().into_iter().map(ask).collect();
         while let Some(answer) = answers.join_next().await {
             if let Ok(Ok(Ok(theirs))) = answer {
                 Window::keep_fullest(&mut windows, theirs);
             }
+        }
+        let is_fuller = |(start, count)| lacking.get(&start).is_some_and(|own| *own < count);
+        if windows.iter().map(count).any(is_fuller) {
+            *self.found_behind.lock() = Some(clock::now());
         }
         windows
     }
