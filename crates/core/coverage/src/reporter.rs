@@ -30,7 +30,7 @@ pub struct Reporter {
     open: u64,
     /// The tick at which it became the first.
     opened: Mono,
-    /// Seconds before this one had requests under other numbers, since fleet time stepped in them.
+    /// Seconds before this one had requests under other numbers, since fleet time stepped in them, or under no agent.
     whole_from: u64,
     /// Whether the receiver has closed, so that no further window can be complete.
     finished: bool,
@@ -60,6 +60,11 @@ impl Reporter {
             reflects: Version::default(),
             applied: VecDeque::new(),
         }
+    }
+
+    /// Another agent has left tasks. One that ended since may have served in this one's first second, unseen.
+    pub fn follow_another(&mut self) {
+        self.whole_from = self.open + 1;
     }
 
     /// A committed task has a new process, or has been adopted with one that `started` earlier.

@@ -84,7 +84,9 @@ impl Control {
         let handover = Handover::start(speeds.with_file_name("handover"), adopting)?;
         let now = clock::now();
         let mut controller = Controller::new(now, adopting);
+        let mut reporter = Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now);
         if adopting {
+            reporter.windows.follow_another();
             controller.recall_spikes(crate::spikes::load(&speeds));
         }
         controller.set_shaped(isolation.knobs().network_rate);
@@ -100,7 +102,7 @@ impl Control {
             committed: BTreeMap::new(),
             ended: BTreeMap::new(),
             dependencies: Dependencies::new(uplink.assignments()),
-            reporter: Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now),
+            reporter,
             knobs: BTreeMap::new(),
             adopting,
             floors: uplink.floors(),

@@ -87,6 +87,18 @@ fn an_adopted_task_is_not_covered_until_its_exporter_has_caught_up() {
 }
 
 #[test]
+fn a_new_process_does_not_cover_the_first_second_of_an_agent_that_follows_another() {
+    for (follows, first) in [(false, 1000), (true, 1001)] {
+        let mut host = Host::new(Duration::ZERO);
+        if follows {
+            host.reporter.follow_another();
+        }
+        host.run(100);
+        assert_eq!(host.covered.first(), Some(&first));
+    }
+}
+
+#[test]
 fn only_a_brief_pause_of_the_agent_is_trusted_to_have_lost_no_spans() {
     for (seconds, flow) in [(2, Flow::Late), (6, Flow::Broken)] {
         let mut host = Host::new(Duration::ZERO);

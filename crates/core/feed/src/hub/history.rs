@@ -13,7 +13,7 @@ use super::{
     names::Service,
     reading::{Reading, Window},
     refill::{Books, Comparison, Meanwhile, Snapshot, Standoff},
-    rosters::Running,
+    rosters::{Running, beyond},
     store::{Excerpt, MAX_BYTES, Store},
     stored::Stored,
 };
@@ -214,11 +214,17 @@ impl History {
                 continue;
             };
             books.correct(&host, (second, &jobs), &mut add);
-            // If the old agent's next second is still to come, the last that was heard here is whole.
-            if let Some((old, last, jobs)) =
+            let Some((old, last, jobs)) =
                 books.rosters.handle_closed((&host, incarnation), second, jobs)
-                && !resending.iter().any(|(it, closed)| *it == old && closed.contains(&(last + 1)))
-            {
+            else {
+                continue;
+            };
+            // A task that the new agent does not list may have served into its first second.
+            for job in beyond(&jobs, books.rosters.last_jobs(&host)) {
+                add(second, job, Stored { presumed: 1, ..Stored::default() });
+            }
+            // If the old agent's next second is still to come, the last that was heard here is whole.
+            if !resending.iter().any(|(it, closed)| *it == old && closed.contains(&(last + 1))) {
                 jobs.into_iter()
                     .for_each(|job| add(last, job, Stored { doubted: 1, ..Stored::default() }));
             }

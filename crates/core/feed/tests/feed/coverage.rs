@@ -196,6 +196,29 @@ fn a_server_that_hears_a_new_agent_first_does_not_doubt_the_second_in_which_it_l
 }
 
 #[test]
+fn a_task_that_ended_while_its_agent_was_down_is_missed_in_the_next_agents_first_second() {
+    for away in [1, 8] {
+        let mut fleet = Fleet::new(1, 2);
+        steady(&mut fleet, 10);
+        let first = fleet.second() + away;
+        for step in 0..away + 10 {
+            fleet.run(1000);
+            fleet.close(0, requests(PER_HOST, 0));
+            if step == away {
+                fleet.hosts[1] = fleet.new_host(1);
+            }
+            if step >= away {
+                let second = fleet.second() - 1;
+                fleet.hosts[1].feed.push_sketches(fleet.now, Some(second), Vec::new());
+            }
+        }
+        let windows = fleet.replicas[0].history.latency(JOB, first - 1..first + 2, 1);
+        let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
+        assert_eq!(coverage, [0.5, 0.5, 1.0], "{away} s");
+    }
+}
+
+#[test]
 fn a_server_that_rejoins_misses_the_tasks_that_started_while_it_was_away() {
     let mut fleet = Fleet::new(1, 1);
     steady(&mut fleet, 10);
