@@ -117,6 +117,11 @@ async fn apply_waits_out_a_lone_replica_without_a_check_that_dies_seconds_after_
             format!("until [ -e {} ]; do sleep 0.1; done; exit 1", scratch.path(&fatal).display());
         let job = format!("name = 'web'\ncommand = ['sh', '-c', '{script}']\nclass = 'reserved'");
         std::fs::write(&file, job).unwrap();
+        // After a pause, an exit is heard of before the measurement that admission needs.
+        eventually("a fresh measurement", async || {
+            cluster.client().host("host-1").await.ok()?.measurement_age_ms.filter(|age| *age < 1500)
+        })
+        .await;
         let mut apply = cluster.command().arg("apply").arg(&file).arg("--wait").spawn().unwrap();
         eventually("the rollout", async || {
             let rollout = cluster.client().job("web").await.ok()?.rollout?;

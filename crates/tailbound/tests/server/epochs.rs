@@ -1,6 +1,9 @@
 //! Which of two restores, or of two states of one cluster, the hosts obey.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use tailbound_devcluster::{Cluster, Config};
 
@@ -42,6 +45,11 @@ async fn a_second_restore_takes_the_hosts_though_its_clock_is_behind_the_firsts(
     start_and_run(&mut cluster, "first").await;
     let measured = async || cluster.client().host("host-1").await.ok()?.measurement_age_ms;
     eventually("the host to report under the first", measured).await;
+    // A host tells an epoch's age in whole seconds, and a restore outbids none that may be younger.
+    let since = Instant::now();
+    let has_followed =
+        async || (since.elapsed().as_millis() as u64).checked_sub(measured().await? + 2000);
+    eventually("the host to have followed it for two seconds", has_followed).await;
 
     restore_afresh(&mut cluster, &[]);
     start_and_run(&mut cluster, "second").await;
