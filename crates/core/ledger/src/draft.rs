@@ -17,7 +17,7 @@ impl Draft {
     /// Starts an entry that follows `ledger`.
     pub fn new(mut ledger: Ledger, stamp: Stamp) -> Self {
         // It may be the first of its term.
-        ledger.note_outage(stamp);
+        ledger.note_outage(stamp, true);
         ledger.advance(ledger.version.index + 1, stamp);
         Self { committed_ids: (ledger.last_job, ledger.last_task), ledger, commands: Vec::new() }
     }

@@ -11,7 +11,7 @@ use crate::{
     Conflict, Host, HostId, Job, Ledger, Release, Rollout, Stamp, Standing, Steady, Task, TaskRef,
 };
 
-/// A longer time without a leader is an outage, and no mere election.
+/// A longer time without a commit is an outage, and no mere election.
 const OUTAGE: Duration = Duration::from_secs(5);
 /// A replica that has not been ready for this long is down, and no longer starting.
 const STARTING: Duration = Duration::from_secs(60);
@@ -181,15 +181,16 @@ impl Ledger {
         host.draining && host.tasks.is_empty() && self.owed_to(host).next().is_none()
     }
 
-    /// When the cluster last came back from a time without a leader, and how long that was.
+    /// When the cluster last came back from a time without a commit, and how long that was.
     pub fn last_outage(&self) -> (Steady, Duration) {
         self.added.progress.outage
     }
 
-    /// The cluster's clock stands still without a leader, and the wall clock does not.
-    pub(crate) fn note_outage(&mut self, next: Stamp) {
-        let passed = Duration::from_millis(next.wall.0.saturating_sub(self.stamp.wall.0));
-        let gap = passed.saturating_sub(next.steady.since(self.stamp.steady));
+    /// A leader with a quorum commits every second. Between terms the cluster's clock stands still, so
+    /// the wall clock must tell the time that `next` came after, if it `begins_term`.
+    pub(crate) fn note_outage(&mut self, next: Stamp, begins_term: bool) {
+        let by_wall = if begins_term { next.wall.0.saturating_sub(self.stamp.wall.0) } else { 0 };
+        let gap = next.steady.since(self.stamp.steady).max(Duration::from_millis(by_wall));
         if gap > OUTAGE && !self.jobs.is_empty() {
             self.added.progress.outage = (next.steady, gap);
         }

@@ -23,10 +23,8 @@ use crate::{
 impl Ledger {
     /// Applies the committed entry at `index`, and returns one outcome for each of its commands.
     pub fn apply(&mut self, index: u64, entry: &Entry) -> Vec<Outcome> {
-        // A term begins with an entry that is not the ledger's. Within one, a gap is a step of the clocks.
-        if index != self.version.index + 1 {
-            self.note_outage(entry.stamp);
-        }
+        // A term begins with an entry that is not the ledger's.
+        self.note_outage(entry.stamp, index != self.version.index + 1);
         self.advance(index, entry.stamp);
         self.expire();
         let mut as_drafted = true;

@@ -279,6 +279,18 @@ fn no_endpoint_is_withdrawn_while_load_balancers_back_off_from_an_outage() {
 }
 
 #[test]
+fn nor_after_an_outage_through_which_one_server_stays_the_leader() {
+    let mut world = serving(1, "replicas = 1");
+    world.now = world.now + std::time::Duration::from_secs(40);
+    world.run(1);
+    world.accept("web v2");
+    world.run(18);
+    assert_eq!(world.ready("web").len(), 2);
+    world.run(3);
+    assert_eq!(programs(&world), ["v2"]);
+}
+
+#[test]
 fn steps_of_the_clocks_under_one_leader_do_not_hold_up_a_rollout() {
     let mut world = serving(1, "replicas = 1");
     world.accept("web v2");
