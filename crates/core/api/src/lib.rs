@@ -48,6 +48,9 @@ pub use volumes::*;
 /// The header that makes a write safe to repeat.
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
+/// The header of an answer that gives the cluster's epoch, which each restore or recovery changes.
+pub const EPOCH: &str = "tailbound-epoch";
+
 /// The most tasks whose output one answer holds.
 pub const MAX_LOG_TASKS: usize = 32;
 

@@ -38,6 +38,7 @@ impl Ledger {
         self.added.volumes.upgraded_at = Some(self.version.index);
         self.hold_users_of_format_2();
         self.vouch_for_labels_of_format_2();
+        self.doubt_moves_of_format_2();
         let draining = self.hosts.iter().filter(|host| host.draining).map(|host| host.id);
         draining.collect::<Vec<_>>().into_iter().for_each(|host| self.note_drain(host));
         self

@@ -178,7 +178,22 @@ impl Ledger {
 
     /// Whether the host is being drained, is empty, and all that it served is served elsewhere.
     pub fn is_drained(&self, host: &Host) -> bool {
-        host.draining && host.tasks.is_empty() && self.owed_to(host).next().is_none()
+        host.draining
+            && host.tasks.is_empty()
+            && self.owed_to(host).next().is_none()
+            && self.unknown_work(host).is_none()
+    }
+
+    /// Why the host may run more than its tasks, as after a restore.
+    pub fn unknown_work(&self, host: &Host) -> Option<&'static str> {
+        let notes = &self.added.volumes;
+        if self.awaits_resume() && !notes.reported.contains(&host.id) {
+            return Some(
+                "it has not said since the restore what it runs, and which volumes it has",
+            );
+        }
+        (notes.stopping_forgotten.contains(&host.id) || notes.lingering.contains_key(&host.id))
+            .then_some("it is still stopping a task that the servers do not know")
     }
 
     /// When the cluster last came back from a time without a commit, and how long that was.

@@ -3,7 +3,7 @@
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobName};
-use tailbound_wire::{Source, VolumeId, VolumeUse};
+use tailbound_wire::{Phase, Source, VolumeId, VolumeUse};
 
 use crate::{Host, HostId, Job, Ledger, Rollout, Standing, Task};
 
@@ -93,6 +93,11 @@ pub(crate) struct Notes {
     pub mark: Option<String>,
     /// What they did under its earlier authorities.
     pub former_marks: OrdSet<String>,
+    /// Homes that a move of format 2 may have made, under their source's name, and on which no task
+    /// is known to have run.
+    pub untried: OrdSet<(VolumeId, HostId)>,
+    /// The hosts that are still stopping a task, with volumes or not, which this ledger never had.
+    pub stopping_forgotten: OrdSet<HostId>,
 }
 
 impl Volumes {
@@ -194,10 +199,24 @@ impl Ledger {
         let is_source = || {
             let home = self.volumes.home(&volume.id.job, volume.id.replica);
             let sources = home.map_or(&[][..], |home| self.moved_from(home));
-            self.folders_of(volume).any(|id| sources.contains(&id.serial))
+            let untried = home.filter(|home| self.added.volumes.untried.contains(&home.key()));
+            self.folders_of(volume)
+                .any(|id| sources.contains(&id.serial) || untried.is_some_and(|it| it.id == id))
         };
         let is_due = volume.role == VolumeRole::Removing && !is_source();
         is_due.then(|| self.folders_of(volume)).into_iter().flatten()
+    }
+
+    /// Format 2 kept no note of a move, so any home that shares its name may be a copy that never arrived.
+    pub(crate) fn doubt_moves_of_format_2(&mut self) {
+        let runs = |task: &Task| matches!(task.phase, Some(Phase::Running { .. }));
+        let homes = self.volumes_from(None).filter(|it| it.role == VolumeRole::Home);
+        let untried = homes.filter(|home| {
+            let mut copies = self.volumes.of(&home.id.job, Some(home.id.replica));
+            copies.any(|it| it.id == home.id && it.host != home.host)
+                && !self.users_of(home).any(runs)
+        });
+        self.added.volumes.untried = untried.map(Volume::key).collect();
     }
 
     pub(crate) fn volume_use(&self, id: VolumeId, host: HostId) -> VolumeUse {

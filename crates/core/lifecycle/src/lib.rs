@@ -313,6 +313,11 @@ impl Lifecycle {
         unknown.filter_map(|task| Some(task.memo.assignment.volume.as_ref()?.id.clone())).collect()
     }
 
+    /// Whether any task that the servers do not know of still has a process.
+    pub fn has_unlisted(&self) -> bool {
+        self.tasks.values().any(|task| !task.listed && task.has_processes())
+    }
+
     /// Whether nothing can become due before the next input.
     pub fn is_at_rest(&self) -> bool {
         self.tasks.values().all(Task::is_at_rest)

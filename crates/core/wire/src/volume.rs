@@ -94,6 +94,8 @@ pub struct Holdings {
     pub running: Vec<VolumeId>,
     /// Those on which a task that is not in its assignment still has a process.
     pub lingering: Vec<VolumeId>,
+    /// Whether such a task, with volumes or not, has had a process ever since the host heard of this epoch.
+    pub is_stopping_forgotten: bool,
 }
 
 /// All the folders that a host had, in a log of disk format 2.

@@ -273,8 +273,8 @@ impl Residents {
         resident.group.limit_processes(template.max_processes)?;
         (resident.weight, resident.aftermath) = (None, None);
         let watched = resident.watch(&self.guard, clock::now(), job_is_new);
-        let (image, mounts) =
-            (template.image.clone(), volumes.iter().map(|it| it.1.clone()).collect());
+        let image = template.image.clone();
+        let mounts = volumes.iter().flat_map(|it| self.volumes.paths_of(&it.1)).collect();
         let (launcher, guard) = (self.launcher.clone(), self.guard.clone());
         let timeout = assignment.timeout;
         let launch_over = Box::new(move |inherited: &_| {
@@ -299,8 +299,12 @@ impl Residents {
     }
 
     /// Deletes the volumes that are ordered gone, once no task has them, and tells of any change.
-    pub fn tend_volumes(&mut self, now: Mono, lingering: Vec<VolumeId>) -> Option<Notice> {
-        self.volumes.note_lingering(lingering);
+    pub fn tend_volumes(
+        &mut self,
+        now: Mono,
+        (lingering, has_unlisted): (Vec<VolumeId>, bool),
+    ) -> Option<Notice> {
+        self.volumes.note_lingering(lingering, has_unlisted);
         let uses =
             || self.residents.values().filter_map(|it| it.record.memo.assignment.volume.as_ref());
         self.volumes.tend(now, |id| !self.strays.is_empty() || uses().any(|used| used.id == *id))

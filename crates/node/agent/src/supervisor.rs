@@ -339,7 +339,7 @@ impl Supervisor {
                 }
             }
         }
-        let lingering = self.parts.lifecycle.lingering();
+        let lingering = (self.parts.lifecycle.lingering(), self.parts.lifecycle.has_unlisted());
         if let Some(notice) = self.parts.residents.tend_volumes(clock::now(), lingering) {
             self.parts.uplink.notice(notice);
         }

@@ -92,7 +92,9 @@ fn drain_step(host: Host) -> Step {
         HostState::Draining => {
             let blockers: String = host.drain_blockers.iter().map(|it| format!("; {it}")).collect();
             Step::Going(match host.tasks {
-                0 => format!("it is empty, but not all replacements are ready{blockers}"),
+                0 if blockers.is_empty() => {
+                    "it is empty, but not all replacements are ready".into()
+                }
                 tasks => format!("{} left{blockers}", counted(tasks, "task")),
             })
         }

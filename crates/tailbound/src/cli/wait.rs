@@ -88,10 +88,16 @@ pub enum Step {
 
 /// Repeats `look` until the work ends. An error here says nothing about the work itself.
 pub async fn poll(session: &Session, look: impl AsyncFn() -> Result<Step, Error>) -> Outcome {
-    let started = Instant::now();
+    let (started, epoch) = (Instant::now(), session.client.epoch());
     let (mut answered, mut reported) = (started, None::<(Instant, String)>);
     loop {
         let progress = match look().await.inspect(|_| answered = Instant::now()) {
+            // A version, a run or a name may now stand for other work.
+            Ok(_) if session.client.epoch() != epoch => {
+                let cause = "the cluster was restored or recovered meanwhile, which may have undone \
+                    this; see `tailbound status`, and repeat it";
+                return Err(Failure::new(Exit::Unknown, "unknown", cause));
+            }
             Ok(Step::Done(summary)) => {
                 session.remark(Text::styled(GOOD, summary));
                 return Ok(());

@@ -13,6 +13,7 @@ mod hindrances;
 mod logs;
 mod programs;
 mod reports;
+mod restores;
 mod separation;
 mod silence;
 mod spans;

@@ -36,7 +36,7 @@ async fn take_along(cluster: &Cluster, folder: &str, (host, parent): (&str, &str
     order(cluster, &format!("volume move db --replica 0 --to {host}"));
 }
 
-fn restore(cluster: &mut Cluster, backup: &Path) {
+pub fn restore(cluster: &mut Cluster, backup: &Path) {
     cluster.wipe("server-1").unwrap();
     let restored =
         common::run_offline(cluster, "server-1", &["--restore", backup.to_str().unwrap()]);

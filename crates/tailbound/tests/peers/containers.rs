@@ -172,3 +172,25 @@ async fn a_container_is_throttled_and_torn_down_like_any_task() {
     cluster.stop().unwrap();
     assert_eq!(image.containers(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_container_still_finds_its_volume_at_the_path_that_an_earlier_release_gave_it() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let image = Image::build("SIGKILL");
+    let fields = format!("image = '{}'\nmemory = '64MiB'\nvolumes = ['data']", image.0);
+    let script = "echo precious > $VOLUME_DATA/rows; echo $VOLUME_DATA; exec sleep 600";
+    scratch.submit(&cluster, "db", script, &fields).await;
+    let logs = logs_with(&cluster, "db", "/data\n").await;
+    let volume = Path::new(logs.trim());
+    let parent = volume.ancestors().nth(2).unwrap();
+    // The link that the upgrade leaves beside the task folder.
+    let tasks = fs::read_to_string(parent.join(".tasks")).unwrap();
+    let former = Path::new(&tasks).with_added_extension("volumes");
+    symlink(parent, &former).unwrap();
+
+    let stored = former.join(volume.strip_prefix(parent).unwrap());
+    let script = format!("echo \"read: $(cat {}/rows).\"; exec sleep 600", stored.display());
+    scratch.submit(&cluster, "db", &script, &fields).await;
+    let logs = logs_with(&cluster, "db", "read: ").await;
+    assert!(logs.contains("read: precious."), "{logs}");
+}

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -14,7 +14,7 @@ use reqwest::{
     header::{AUTHORIZATION, HeaderMap, HeaderValue},
 };
 use serde::{Serialize, de::DeserializeOwned};
-use tailbound_api::{ErrorBody, Health, IDEMPOTENCY_KEY};
+use tailbound_api::{EPOCH, ErrorBody, Health, IDEMPOTENCY_KEY};
 use tokio::{sync::OnceCell, task::JoinSet};
 
 use crate::{
@@ -35,6 +35,7 @@ pub struct Client {
     /// The server that answered last, which is asked first.
     preferred: Arc<AtomicUsize>,
     scouted: Arc<OnceCell<()>>,
+    epoch: Arc<AtomicU64>,
     key: Option<String>,
     repeating: bool,
     single_attempt: bool,
@@ -53,12 +54,13 @@ impl Client {
             .build()
             .map_err(|cause| Error::Invalid(root_cause(&cause)))?;
         let servers = target.urls()?.into();
-        let (preferred, scouted) = Default::default();
+        let (preferred, scouted, epoch) = Default::default();
         Ok(Self {
             http,
             servers,
             preferred,
             scouted,
+            epoch,
             key: None,
             repeating: false,
             single_attempt: false,
@@ -84,6 +86,11 @@ impl Client {
     /// The server that answered last.
     pub fn server(&self) -> String {
         origin(&self.servers[self.preferred.load(Ordering::Relaxed)])
+    }
+
+    /// The cluster's epoch in the last answer. If it changes, earlier writes may have been undone.
+    pub fn epoch(&self) -> u64 {
+        self.epoch.load(Ordering::Relaxed)
     }
 
     pub(crate) async fn get<T: DeserializeOwned>(
@@ -196,6 +203,11 @@ impl Client {
     async fn attempt(&self, request: reqwest::Request) -> Result<Bytes, Failure> {
         let response = self.http.execute(request).await.map_err(|cause| broken(&cause))?;
         let status = response.status();
+        if let Some(epoch) =
+            response.headers().get(EPOCH).and_then(|it| it.to_str().ok()?.parse().ok())
+        {
+            self.epoch.store(epoch, Ordering::Relaxed);
+        }
         let body = response.bytes().await.map_err(|cause| broken(&cause))?;
         if status.is_success() {
             return Ok(body);

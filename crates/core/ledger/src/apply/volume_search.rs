@@ -41,6 +41,10 @@ impl Ledger {
             true => self.added.volumes.lingering.remove(&host),
             false => self.added.volumes.lingering.insert(host, held.lingering.clone()),
         };
+        match held.is_stopping_forgotten {
+            true => self.added.volumes.stopping_forgotten.insert(host),
+            false => self.added.volumes.stopping_forgotten.remove(&host),
+        };
         for volume in self.volumes.on(host).cloned().collect::<Vec<_>>() {
             self.check_off(&volume, held);
         }

@@ -107,6 +107,9 @@ impl Ledger {
     }
 
     fn drop_source(&mut self, copy: &(VolumeId, HostId)) {
+        if self.added.volumes.untried.remove(copy).is_some() {
+            self.reassign_copies(&copy.0);
+        }
         if let Some(((_, host), _)) = self.added.volumes.sources.remove(copy) {
             self.reassign(host);
             self.reassign(copy.1);

@@ -40,7 +40,7 @@ fn keep(world: &mut World, ready: usize, seconds: u32) {
     world.run_checking(seconds, |world| assert!(world.ready("web").len() >= ready));
 }
 
-fn drain(world: &mut World, host: &str) {
+pub fn drain(world: &mut World, host: &str) {
     world.request(Request::Drain { host: host.parse().unwrap() });
 }
 

@@ -1,7 +1,7 @@
 //! No order, silence or restore costs a replica its latest data, or lets it run twice.
 
 use tailbound_ledger::{
-    AccessChange, Outcome, VolumeOrder,
+    AccessChange, Outcome, Stored, VolumeOrder,
     VolumeRole::{Home, Removing, Spare},
 };
 use tailbound_model::Secret;
@@ -401,4 +401,59 @@ fn no_order_passes_while_a_process_that_a_restore_forgot_has_the_volumes() {
         has(&mut world, "h1", &[&id]);
         accepted(order(&mut world, given));
     }
+}
+
+/// Has a server of disk format 2 move the replica, and then upgrades it.
+fn move_in_format_2(world: &mut World, to: &str) {
+    let request = Request::Volumes { job: "db".parse().unwrap(), order: move_to(to) };
+    let mut draft = world.draft();
+    draft.push(world.plan(&request));
+    // What format 2 stored is the first variant, and the start of a ledger.
+    let snapshot = postcard::to_stdvec(&(0u8, &world.ledger)).unwrap();
+    let mut server: Stored = postcard::from_bytes(&snapshot).unwrap();
+    let entry = postcard::to_stdvec(&draft.finish()).unwrap();
+    server.apply_format_2(world.ledger.version().index + 1, &entry).unwrap();
+    world.ledger = server.ledger().clone();
+}
+
+#[test]
+fn the_source_of_a_move_from_before_the_upgrade_stays_until_the_replica_has_run_on_the_copy() {
+    for runs in [true, false] {
+        let (mut world, id) = on_h1();
+        stop(&mut world);
+        world.run(2);
+        move_in_format_2(&mut world, "h2");
+        assert_eq!(volumes(&world), [(0, "h1".into(), Spare), (0, "h2".into(), Home)]);
+        accepted(order(&mut world, REMOVE_UNUSED));
+        // It may be half a copy.
+        has(&mut world, "h2", &[&id]);
+        assert_eq!(removals(&world, "h1"), []);
+
+        let told = |world: &World| world.ledger.assignment(world.host("h1")).version;
+        let before = told(&world);
+        if runs {
+            world.accept(DB);
+            world.run(5);
+        } else {
+            accepted(order(&mut world, REMOVE));
+        }
+        assert_eq!(removals(&world, "h1"), [id]);
+        assert_ne!(told(&world), before);
+    }
+}
+
+#[test]
+fn after_a_restore_a_host_is_drained_only_once_it_has_said_that_it_runs_nothing() {
+    let mut world = World::new(2, 4.0);
+    world.ledger.begin_epoch(1);
+    crate::turns::drain(&mut world, "h1");
+    let is_drained = |world: &World| world.ledger.is_drained(world.host("h1"));
+    assert!(!is_drained(&world));
+    report(&mut world, "h1", |world| Holdings {
+        is_stopping_forgotten: true,
+        ..holding(world, &[])
+    });
+    assert!(!is_drained(&world));
+    has(&mut world, "h1", &[]);
+    assert!(is_drained(&world));
 }

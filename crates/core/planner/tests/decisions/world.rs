@@ -180,7 +180,7 @@ impl World {
         Survey { ledger: &self.ledger, fleet: &self.fleet, now: self.now }
     }
 
-    fn draft(&self) -> Draft {
+    pub fn draft(&self) -> Draft {
         let wall = UnixMillis((1_800_000_000 + self.clock_ahead) * 1000 + self.now.0 / 1_000_000);
         self.tenure.draft(self.ledger.clone(), self.now, wall)
     }

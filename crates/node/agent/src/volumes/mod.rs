@@ -56,6 +56,8 @@ pub struct Volumes {
     running: Vec<VolumeId>,
     /// Those that a process still has whose task the servers do not know.
     lingering: Vec<VolumeId>,
+    /// Whether such a task, with volumes or not, has had a process ever since that assignment.
+    is_stopping_forgotten: bool,
     /// What the servers want deleted.
     removals: Vec<VolumeId>,
     deleting: Option<JoinHandle<()>>,
@@ -80,6 +82,7 @@ impl Volumes {
             epoch,
             running,
             lingering: Vec::new(),
+            is_stopping_forgotten: false,
             removals,
             deleting,
             doomed,
@@ -143,6 +146,11 @@ impl Volumes {
         }
         replica.note(names, false);
         Ok(names.iter().map(|name| (name.clone(), folder.join(name))).collect())
+    }
+
+    /// Every path that leads to this volume on the host, and so must in a container.
+    pub fn paths_of(&self, volume: &Path) -> impl Iterator<Item = PathBuf> {
+        std::iter::once(volume.into()).chain(self.place.former_path(volume))
     }
 
     /// Fails, with the cure, if data is missing. Only an operator knows when a copy of it is whole.
@@ -253,14 +261,16 @@ impl Volumes {
     pub fn handle_assignment(&mut self, assignment: &Assignment, running: Option<Vec<VolumeId>>) {
         self.epoch = Some(assignment.version.epoch);
         if let Some(running) = running {
-            (self.running, self.unreported) = (running, true);
+            (self.running, self.is_stopping_forgotten, self.unreported) = (running, true, true);
         }
         self.removals.clone_from(&assignment.removals);
         self.sources.handle_assignment(&assignment.sources);
     }
 
-    pub fn note_lingering(&mut self, lingering: Vec<VolumeId>) {
-        self.unreported |= self.lingering != lingering;
+    pub fn note_lingering(&mut self, lingering: Vec<VolumeId>, has_unlisted: bool) {
+        self.unreported |=
+            self.lingering != lingering || self.is_stopping_forgotten && !has_unlisted;
+        self.is_stopping_forgotten &= has_unlisted;
         self.lingering = lingering;
     }
 
@@ -307,6 +317,7 @@ impl Volumes {
         let (epoch, cluster, running) = (self.epoch?, self.cluster.clone(), self.running.clone());
         let lingering = self.lingering.clone();
         let mut holdings = Holdings { epoch, cluster, running, lingering, ..Holdings::default() };
+        holdings.is_stopping_forgotten = self.is_stopping_forgotten;
         let Some(parent) = parent else { return Some(holdings) };
         holdings.parent = parent.display().to_string();
         let entries = match fs::read_dir(parent) {

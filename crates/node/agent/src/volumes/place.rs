@@ -74,6 +74,13 @@ impl Place {
         self.tasks.private().join("missing").join(id.to_string())
     }
 
+    /// The path that an earlier release gave a volume, which a program may have stored, if a link keeps it.
+    pub fn former_path(&self, volume: &Path) -> Option<PathBuf> {
+        let former = self.tasks.former_volumes();
+        let path = former.join(volume.strip_prefix(fs::read_link(&former).ok()?).ok()?);
+        path.is_dir().then_some(path)
+    }
+
     /// Whether the host can have no volumes at all.
     pub fn is_nowhere(&self) -> bool {
         self.parent.is_none()

@@ -16,7 +16,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use tailbound_api::Role;
+use tailbound_api::{EPOCH, Role};
 use tailbound_consensus::Refusal;
 use tailbound_ledger::Ledger;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -125,10 +125,12 @@ impl Preflight {
             extract::refuse_body(body)?;
         }
         let mut request = Request::from_parts(parts.clone(), Body::from(body.clone()));
-        if let Some(cleared) = cleared {
-            request.extensions_mut().insert(cleared);
-        }
-        Ok(next.run(request).await)
+        let Some(cleared) = cleared else { return Ok(next.run(request).await) };
+        let epoch = cleared.ledger.version().epoch;
+        request.extensions_mut().insert(cleared);
+        let mut response = next.run(request).await;
+        response.headers_mut().insert(EPOCH, epoch.into());
+        Ok(response)
     }
 
     /// Confirms the quorum and checks the token.

@@ -43,7 +43,9 @@ pub async fn read(
         let host = ledger.host_named(name.as_str()).ok_or(Refusal::UnknownHost(name))?;
         Ok(replica.measurements.survey(&ledger, |survey| {
             let blockers = survey.drain_blockers(host).into_iter();
-            let drain_blockers = blockers.map(|(job, reason)| format!("{job}: {reason}")).collect();
+            let blockers = blockers.map(|(job, reason)| format!("{job}: {reason}"));
+            let unknown = ledger.unknown_work(host).filter(|_| host.draining).map(String::from);
+            let drain_blockers = blockers.chain(unknown).collect();
             Host { drain_blockers, ..views::host(&survey, host) }
         }))
     })
