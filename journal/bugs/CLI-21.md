@@ -35,4 +35,8 @@ and spans are reported as rejected and stay in it. A retry of spans that an earl
 After a crash an export may arrive twice.
 
 **Left.** The files are not synced, so a power cut can lose those that the kernel had not written. A sync would put the disk's time into every export.
-`tests/known-bugs` shows the loss, with a cut 2 s after the answer. No fix was tried.
+`tests/known-bugs` shows the loss, with a cut 2 s after the answer.
+
+**Tried, and not kept.** The file was synced before its rename, and its folder after. The script passed 3 of 3 runs, and the crate's tests passed. But only four files are written at once, and
+spans wait only 100 ms, so with a slow disk and a slow collector spans would be reported as rejected. Neither that nor the effect of two syncs per export on services that sync was measured.
+The trial also did not sync the parent of a newly made folder.

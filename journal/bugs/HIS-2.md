@@ -19,3 +19,7 @@ low coverage, though their counts are whole.
 
 A reboot did not show it: the agent starts no task until it hears a server, so it has no requests to lose. An upgrade does. An agent that took over from one of c88506b
 while no server was up had no fleet time, and a server that then started 70 s slow kept 0 of its 50 requests. The script in `tests/known-bugs` deletes the agent's record of that time instead, to need no old program.
+
+**Tried, and not kept.** The server counted cells up to an hour ahead, whoever dated them. The script passed 3 of 3 runs, but
+`a_slow_server_counts_a_new_agents_seconds_if_that_has_learned_fleet_time` failed: 1,000 requests of a host that had no fleet time were counted in the future. The server cannot tell which
+of the two clocks is wrong, so this trades a loss for a wrong answer. Having the agent date such deltas anew once it learns fleet time was not tried.

@@ -29,3 +29,7 @@ Readers share them, and each is followed by a rest three times as long, up to 0.
   they have gone unwritten for 15 s. In `tests/known-bugs`, 154 shown requests fell to 0 when both were killed within that time. After 20 s of a full disk, 811 fell to 772.
 - If over 64 MiB of bundles come during one copy, the rest are missing until their hosts resend them.
 - Spans that an agent accepted in its last 3 s are still lost if it crashes. No server has shown those.
+
+**Tried, and failed.** The agent kept every delta that some server had not written, without waiting 15 s. The script still failed in 2 of 3 runs (169 fell to 129, and 170 to 129).
+A server shows a delta at once, and the agent writes none until it is 1.2 s old, so this only narrows the loss. It also has healthy hosts write, which
+`an_agent_that_stops_keeps_what_servers_have_counted_and_not_yet_written` forbids. Closing it needs a host that writes before it sends, or a server that withholds what it cannot write. Neither was tried.
