@@ -19,7 +19,9 @@ use crate::{
 };
 
 /// A task that never ends its line must not fill our memory. A host keeps no more of a log than this.
-const MAX_LINE_MIB: usize = 10;
+const MAX_LINE_BYTES: usize = 10 << 20;
+/// A follower must get to see a progress bar, which never ends its line.
+const MAX_FOLLOWED_BYTES: usize = 64 << 10;
 /// Requests in flight for the tasks that the first answer has no room for. One host may have them all.
 const READS_AT_ONCE: usize = 2;
 
@@ -56,6 +58,7 @@ impl Logs {
         let one_document = session.json && !self.follow && !self.all;
         let mut printer = LogPrinter {
             prefixed: task.is_none(),
+            follows: self.follow,
             json: session.json,
             document: one_document.then(Vec::new),
             ..LogPrinter::default()
@@ -197,6 +200,7 @@ async fn left_out(
 #[derive(Default)]
 struct LogPrinter {
     prefixed: bool,
+    follows: bool,
     json: bool,
     /// The answers so far, if they are to be printed as one.
     document: Option<Vec<TaskLog>>,
@@ -246,8 +250,9 @@ impl LogPrinter {
         }
         text += &log.text;
         let finished = text.rfind('\n').map_or(0, |newline| newline + 1);
-        if more_may_come && text.len() - finished > MAX_LINE_MIB << 20 {
-            let warning = format!("task {source}: split a line of over {MAX_LINE_MIB} MiB");
+        let most = if self.follows { MAX_FOLLOWED_BYTES } else { MAX_LINE_BYTES };
+        if more_may_come && text.len() - finished > most {
+            let warning = format!("task {source}: split a line of over {} KiB", most >> 10);
             note(Text::styled(WARN, warning));
         } else if more_may_come && finished < text.len() {
             self.unfinished.insert(log.task, text.split_off(finished));

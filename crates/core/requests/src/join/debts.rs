@@ -24,7 +24,7 @@ impl Debts {
     /// Charges one to an exchange that seemed good. A port that reads a reply has its true time, but
     /// an error may be in the span alone.
     pub fn charge(&mut self, exchange: &mut Exchange) {
-        let is_unsure = exchange.sight != Sight::Plain && !exchange.cut_short;
+        let is_unsure = exchange.sight != Sight::Plain;
         let failed = self.failed.pop_front().inspect(|_| exchange.outcome = Outcome::Failed);
         if is_unsure && let Some((_, took)) = failed.or_else(|| self.late.pop_front()) {
             exchange.took = exchange.took.max(took);

@@ -1,11 +1,11 @@
-//! Requests that ended early for their clients' sake, and whose spans may still come.
+//! Requests that count for nothing, as their clients left in time, and whose spans may still come.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tailbound_model::Mono;
 
 use super::pairing::Timed;
-use crate::{Exchange, Verdict};
+use crate::Exchange;
 
 /// A handler may run on, and its span then wait for an export, for this long.
 const MEMORY: Duration = Duration::from_secs(60);
@@ -20,7 +20,7 @@ const SENDING: Duration = Duration::from_millis(5);
 pub(super) struct Leavers(VecDeque<Exchange>);
 
 impl Leavers {
-    /// Takes an exchange. If it is left out for its path, no span that counts will fit it.
+    /// Takes an exchange that does not count. If that is for its path, no span that counts will fit it.
     pub fn add(&mut self, now: Mono, exchange: Exchange) {
         while self.0.pop_front_if(|it| now.since(it.answered) > MEMORY).is_some() {}
         self.0.drain(..self.0.len().saturating_sub(MAX_LEAVERS));
@@ -32,7 +32,7 @@ impl Leavers {
         let first = self.0.partition_point(|it| it.answered < span.start);
         let fits = |it: &Exchange| {
             let is_alike = match (it.path, span.span.path) {
-                (0, _) | (_, 0) => it.bytes == 0 || (it.cut_short && it.verdict == Verdict::Counts),
+                (0, _) | (_, 0) => it.bytes == 0,
                 (own, other) => own == other,
             };
             is_alike && span.may_follow(it.opened) && it.answered <= span.end + SENDING

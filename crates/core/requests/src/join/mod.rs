@@ -152,8 +152,6 @@ pub struct Join {
     rounds: Rounds,
     /// Those that count for nothing, as their clients left in time.
     leavers: Leavers,
-    /// Those that were good but for a slow reader, whose time is in their spans.
-    slow_readers: Leavers,
     polls: Polls,
     /// Present if it has no promise.
     regulars: Option<Regulars>,
@@ -181,7 +179,6 @@ impl Join {
             unknown: Unknown::default(),
             rounds: Rounds::default(),
             leavers: Leavers::default(),
-            slow_readers: Leavers::default(),
             sampler: Sampler::None,
             stall: Stall::default(),
             polls: Polls::default(),
@@ -372,7 +369,7 @@ impl Join {
                 self.found.by_span.push(timed.span);
                 self.found.in_gaps += 1;
             } else if timed.span.role == Role::Served {
-                self.release_span(now, timed);
+                self.release_span(now, timed.span);
             }
             false
         });
@@ -409,8 +406,8 @@ impl Join {
             Sight::Opaque => timed.end.since(exchange.answered) >= STILL_SENDING,
             Sight::Shared => true,
         };
-        // A span lasts until its reply is written, however slowly that is read.
-        if unfinished && (exchange.sight == Sight::Shared || !exchange.cut_short) {
+        // A span holds a slow reader's time, so it is heeded only where a reply's end cannot be seen.
+        if unfinished || (exchange.cut_short && exchange.sight != Sight::Plain) {
             exchange.took = (exchange.took + timed.end.since(exchange.answered)).max(span.duration);
         }
         if span.failed && exchange.outcome == Outcome::Answered {
@@ -455,13 +452,6 @@ impl Join {
             self.found.untraced += u64::from(failed && self.polls.is_muted_by_guess(&exchange));
             return false;
         }
-        if !bad
-            && exchange.cut_short
-            && exchange.sight == Sight::Opaque
-            && self.signs.has_spans(now)
-        {
-            self.slow_readers.add(now, exchange);
-        }
         if !bad {
             self.debts.charge(&mut exchange);
         }
@@ -472,14 +462,12 @@ impl Join {
     }
 
     /// A span that has found no exchange.
-    fn release_span(&mut self, now: Mono, timed: &Timed) {
-        let span = timed.span;
+    fn release_span(&mut self, now: Mono, span: Span) {
         // The port has counted it long ago: as a stream by its head, or as never answered.
         if span.duration > LONGEST_SPAN && self.signs.has_requests && !self.signs.is_by_spans() {
             return self.found.other_spans.push(span);
         }
-        let is_late = span.duration > self.tightest && !self.slow_readers.claim(timed);
-        let bad = is_late || span.failed;
+        let bad = span.duration > self.tightest || span.failed;
         self.signs.count_orphan();
         match self.credit.spend(bad) {
             None => self.found.by_span.push(span),

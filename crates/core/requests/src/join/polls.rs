@@ -107,7 +107,7 @@ impl Polls {
         let is_long = exchange.outcome == Outcome::Answered && exchange.took > limit.max(LONG);
         // What holds requests up can hold their spans up too, so that none has come shows little.
         let is_traced = exchange.kind != 0 && self.score(exchange) == SURE;
-        if is_long && pair && !is_traced && self.was_overtaken(exchange) {
+        if is_long && pair && !is_traced && (exchange.kind != 0 || self.was_overtaken(exchange)) {
             self.vote(now, exchange, false, true);
             if exchange.kind == 0 || self.is_muted(exchange) {
                 self.last_poll = Some(now);

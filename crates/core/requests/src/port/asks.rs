@@ -148,13 +148,6 @@ impl Talk<'_> {
         }
     }
 
-    /// The service has answered a handshake in another protocol. If it serves others, the caller is wrong.
-    pub fn turn_away(&mut self) {
-        if self.port.half_closers.are_others_served {
-            self.finish_prelude();
-        }
-    }
-
     /// More of the request at `place` has come.
     pub fn more(&mut self, place: usize, complete: bool) {
         if let Some(ask) = self.asks.queue.get_mut(place) {

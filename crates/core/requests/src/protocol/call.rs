@@ -54,9 +54,11 @@ impl Call {
         Self { grpc, timeout, ..Self::default() }
     }
 
-    /// Whether its caller's deadline has come at this `age`. A service's timer may be a little early.
-    pub(super) fn is_expired(&self, age: Duration) -> bool {
-        self.timeout.is_some_and(|it| age >= Duration::from_micros(it.get().into()) * 7 / 8)
+    /// Whether its caller's deadline is within `limit`, and has come at this `age`. A service's timer may
+    /// be a little early.
+    pub(super) fn is_expired(&self, age: Duration, limit: Duration) -> bool {
+        let timeout = self.timeout.map(|it| Duration::from_micros(it.get().into()));
+        timeout.is_some_and(|it| it < limit && age >= it * 7 / 8)
     }
 
     /// Takes data of this `length` from `side`, with as much of its `start` as a prefix has.

@@ -163,8 +163,10 @@ fn place_of(stream: u32, talk: &mut Talk<'_>) -> usize {
 
 /// Whether the caller's own deadline has come. The service's timer races the caller's to end such a call.
 fn is_expired(place: usize, talk: &mut Talk<'_>) -> bool {
-    let at = talk.at;
-    talk.queue().get(place).is_some_and(|ask| ask.call.is_expired(at.since(ask.record.opened)))
+    let (at, limit) = (talk.at, talk.port.limit);
+    talk.queue()
+        .get(place)
+        .is_some_and(|ask| ask.call.is_expired(at.since(ask.record.opened), limit))
 }
 
 /// A frame's body, once all of it has come.

@@ -224,9 +224,6 @@ impl Tls {
 
     pub(super) fn service_sent(&mut self, data: Data<'_>, talk: &mut Talk<'_>) {
         let (mut owed, mut bytes) = (self.owed[1], 0);
-        if self.phase == Phase::Hello(0) && owed == 0 && !starts_record(data.seen) {
-            talk.turn_away();
-        }
         for item in items(data, &mut owed) {
             match item {
                 Item::More(more) => bytes += if self.speaking[1] { more } else { 0 },

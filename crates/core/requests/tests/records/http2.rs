@@ -172,7 +172,7 @@ fn a_call_that_ends_at_its_callers_deadline_is_one_that_its_caller_left() {
         for timeout in ["45m", "1S", "99999999H", "", "30"] {
             assert_eq!(ended(timeout, 30, &ending), "30!", "{timeout}");
         }
-        assert_eq!(ended("80m", 80, &ending), "80?");
+        assert_eq!([ended("80m", 80, &ending), ended("54m", 48, &ending)], ["80!", "48!"]);
     }
     assert_eq!(ended("30m", 30, &status(b"2")), "30!");
 }

@@ -317,38 +317,17 @@ fn a_backlog_whose_spans_are_held_up_with_it_is_not_taken_for_long_polls() {
         found.expect([rate + 27 * rate / 10, 27 * rate / 10, 0], 0.0);
         assert_eq!(found.caveats, []);
     }
-    // A path that has no history, while the whole process stands still.
-    let (mut join, mut late) = (Join::new(START, START, &[TARGET]), 0);
-    for now in (1..=40).map(|tick| START + 100 * MS * tick) {
-        let (age, wall) = (now.since(START), EPOCH + now.since(START));
-        let (took, kind) = if age <= 1000 * MS { (2 * MS, 1) } else { (700 * MS, 2) };
-        let (answered, usual) = (now - 10 * MS, Exchange::default());
-        let exchange = Exchange { opened: answered - took, answered, took, kind, ..usual };
-        let (end_unix_nanos, role) = ((wall - 10 * MS).as_nanos() as u64, Role::Served);
-        let span = Span { end_unix_nanos, duration: MS, failed: false, role, path: 0 };
-        let exchanges = Vec::from_iter((kind == 1 || age == 1800 * MS).then_some(exchange));
-        let traffic = Traffic { exchanges, settled: now, ..Traffic::default() };
-        let spans = Vec::from_iter((kind == 1).then_some(span));
-        let records = join.settle(Clocks { now, wall, fleet: wall }, Some(traffic), &spans);
-        late += records.at_port.iter().map(|it| it.spans.tally(TARGET).unwrap().over).sum::<u64>();
-    }
-    assert_eq!(late, 1);
 }
 
 #[test]
 fn a_slow_readers_time_stays_off_the_clock_although_it_is_in_the_span() {
-    for (sight, tail) in
-        [Sight::Plain, Sight::Opaque].into_iter().flat_map(|it| [(it, 300), (it, 2000)])
-    {
-        let quick = plain(100).by(sight);
-        let slow = Kind { rate: 10, tail: tail * MS, ..quick }.seen(|it| it.cut_short = true);
-        let [requests, late, failed] = run(&[quick, slow]).rates();
-        assert!(
-            (requests, failed) == (110.0, 0.0) && late <= 0.5,
-            "{sight:?}, {tail}: {requests}, {late}"
-        );
-        run(&[quick, Kind { span_fails: true, ..slow }]).expect([110, 0, 10], 0.5);
+    for tail in [300, 2000] {
+        let slow = Kind { tail: tail * MS, ..plain(10) }.seen(|it| it.cut_short = true);
+        run(&[plain(100), slow]).expect([110, 0, 0], 0.0);
     }
+    // Under TLS only the span shows that the service paused in its reply.
+    let paused = Kind { tail: 300 * MS, ..plain(10).by(Sight::Opaque) };
+    run(&[paused.seen(|it| it.cut_short = true)]).expect([10, 10, 0], 0.05);
 }
 
 #[test]

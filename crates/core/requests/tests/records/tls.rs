@@ -139,15 +139,3 @@ fn the_flow_control_of_streamed_replies_is_no_call_but_calls_of_its_size_are_not
     assert_eq!(calls(45, 5, &[39, 43, 52, 56, 95, 216]), 20);
     assert_eq!([calls(43, 1, &[0]), calls(52, 2, &[0])], [20; 2]);
 }
-
-#[test]
-fn a_hello_that_a_plain_port_turns_away_fails_only_if_nobody_else_is_served() {
-    let greet = |wire: &mut Wire| {
-        wire.ask(10, record(22, b"\x01", 300)).reply(11, b"HTTP/1.1 400 Bad Request\r\n\r\n");
-        wire.flag(11, true, FIN).flag(12, false, FIN).requests(999)
-    };
-    assert_eq!(greet(&mut Wire::open()), "1!");
-    let mut wire = Wire::open();
-    wire.ask(0, crate::connections::GET).reply(3, b"HTTP/1.1 204 No Content\r\n\r\n");
-    assert_eq!(greet(wire.reopen(9)), "3");
-}
