@@ -14,7 +14,7 @@ The command held at most 64 KiB of an unfinished line.
 
 ## Fix
 
-It holds 10 MiB, which is the most that a host keeps of a log, and warns if it must split a line.
+It holds 10 MiB, which is the most that a host keeps of a log, and warns if it must split a line. `--follow` still splits at 64 KiB, with that warning: see [RCL-6](RCL-6.md).
 
 ## Test
 

@@ -14,7 +14,7 @@ The service's timer for `grpc-timeout` races the caller's. When the service's re
 
 ## Fix
 
-The header is read. Such an ending, from seven eighths of the caller's deadline on, is the caller's leaving: it counts for nothing within the target, and fails after it. On a connection that is older than the agent the header may be unreadable, and the call then fails as before.
+The header is read. Such an ending, from seven eighths of the caller's deadline on, is the caller's leaving, if that deadline is within the target ([RCL-4](RCL-4.md)). On a connection that is older than the agent the header may be unreadable, and the call then fails as before.
 
 ## Test
 

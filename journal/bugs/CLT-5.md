@@ -1,4 +1,4 @@
-# CLT-5: `https://` at a plain port failed the service
+# CLT-5: `https://` at a plain port fails the service
 
 ## Found by
 
@@ -10,12 +10,12 @@ A model tester.
 
 ## Cause
 
-A plain reply ended no step of the handshake, so the close failed it.
+A plain reply ends no step of the handshake, so the close fails it.
 
 ## Fix
 
-A plain reply ends the step, if the task has served other clients. If it has not, the hello still fails: that is how a version that lost its certificate looks. A server that closes without a word still fails too.
+None. Excusing the hello once the task had served any other request was tried, and undone: a version that had lost its certificate was `kept` ([RCL-1](RCL-1.md)). The port cannot tell which side is wrong.
 
 ## Test
 
-`tls::a_hello_that_a_plain_port_turns_away_fails_only_if_nobody_else_is_served`. It was seen to fail without the fix, and the tester's script passes.
+`tests/known-bugs`, expected to fail.

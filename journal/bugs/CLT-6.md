@@ -14,7 +14,7 @@ A reply that waited for its reader took its span's duration, which holds the rea
 
 ## Fix
 
-Such a reply keeps the port's time. Under TLS it is remembered, so that its span is not charged to a later request. A failed span still fails it.
+A plain reply keeps the port's time. A failed span still fails it. Under TLS the bug stays: the same fix hid a service's own pauses there, and was undone ([RCL-2](RCL-2.md)).
 
 ## Test
 

@@ -14,7 +14,7 @@ The blocked loop held its exporter too. Long requests whose spans had not come w
 
 ## Fix
 
-A missing span is no vote against a path whose latest requests had spans. For other paths it is one only if later requests overtook the wait, which was already the rule for requests with no path. What is left: a rarely used path at one blocked process of several. Untraced long polls on a path that also has traced requests now count as late.
+A missing span is no vote against a path whose latest requests had spans. What is left: a path that has had fewer than eight traced requests, net. Asking that later requests overtake the wait closed that too, but made real long polls late, and was undone ([RCL-3](RCL-3.md)). Untraced long polls on a path that also has traced requests now count as late.
 
 ## Test
 

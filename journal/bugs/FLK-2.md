@@ -1,6 +1,6 @@
 # FLK-2: tests that failed now and then on a loaded machine
 
-**Found by** a model, which ran the tests again and again on busy CPUs. Each cause was in the test, and not in the product.
+**Found by** a model, which ran the tests again and again on busy CPUs. The fixes are all in the tests. Two of them step around races in the product, which are named below.
 
 **`stalls::a_check_whose_answer_waited_for_a_paused_agent_does_not_fail`** failed in 3 of 10 runs. It answers a `live` check in the task's place, and took `readable()` to mean that the question had come.
 tokio may report that of a new connection with nothing to read. So the answer could come first, which rightly fails the check. It now reads the question. The first guess, a check that timed out after the test had stopped answering, was wrong.

@@ -1,0 +1,21 @@
+# RCL-3: long polls that a traced request wakes counted as late
+
+## Found by
+
+A model tester, in the fix of [CLT-7](CLT-7.md). It was never released.
+
+## How it showed
+
+In a chat room 290 of 330 requests were late, and the promise was `broken`.
+
+## Cause
+
+A poll had to be overtaken, and the request that wakes it never ends sooner.
+
+## Fix
+
+That half of CLT-7's fix was undone, with the half of its test that needed it.
+
+## Test
+
+None in the project.
