@@ -18,4 +18,4 @@ Not tried. RHO-6's fix stays, since running a finished task again is worse.
 
 ## Test
 
-None.
+`tests/known-bugs`, expected to fail.
