@@ -63,8 +63,14 @@ fn serve(stored: &Path, folder: &str, first: &[&str]) -> (Child, [TcpSocket; 3],
 
 async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
     let (_server, _ports, api) = serve(stored, folder, first);
-    let answers: Value =
+    let mut answers: Value =
         serde_json::from_slice(&fs::read(stored.join("answers.json")).unwrap()).unwrap();
+    // After a restore a host is drained only once it has reported, and none runs here.
+    for host in answers["/v1/hosts"]["hosts"].as_array_mut().unwrap() {
+        if host["state"] == "drained" && !first.is_empty() {
+            host["state"] = "draining".into();
+        }
+    }
     for (path, then) in answers.as_object().unwrap() {
         assert_kept(then, &api.until(200, &format!("GET {path}"), "").await, path);
     }
