@@ -106,7 +106,9 @@ impl<'a> Survey<'a> {
         // begins and ends one host at a time, so the last to go and the first to return tell no more.
         let is_steady = |name| !absences.contains_key(name) && !late.contains(name);
         let can_tell = heard.iter().any(|(_, host)| is_steady(host.name()));
-        let safe = if can_tell { safe } else { heard.len() + unclear.len() };
+        let safe = if heard.is_empty() { unclear.len() } else { safe };
+        let present = unclear.iter().filter(|(_, host)| host.standing == Standing::Present);
+        let safe = if can_tell { safe } else { safe.max(heard.len() + present.count()) };
         unclear.sort_by_key(|(_, host)| host.standing != Standing::Present);
         let spare = unclear.split_off(safe.saturating_sub(heard.len()).min(unclear.len()));
         let serving = heard.len() + unclear.len();

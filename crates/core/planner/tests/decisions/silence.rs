@@ -59,6 +59,19 @@ fn a_silence_of_all_takes_nothing_as_it_begins_or_ends() {
 }
 
 #[test]
+fn a_lost_host_is_not_listed_again_when_the_others_are_heard_only_through_peers() {
+    let mut world = serving(4, 4, LIGHT, "");
+    let tasks = world.tasks("web");
+    world.commit(Change::SetLost { host: tasks[0].host, lost: true });
+    let absence = |at| if at == 0 { Absence::Unclear } else { Absence::Over };
+    let names = tasks.iter().map(|task| world.ledger.host(task.host).name().clone());
+    let absences = names.enumerate().map(|(at, name)| (name, absence(at))).collect();
+    let withdrawals = world.survey().withdrawals(&absences, &[].into(), &[].into());
+    let listed = tasks.iter().map(|task| withdrawals.lists(task, world.ledger.host(task.host)));
+    assert_eq!(Vec::from_iter(listed), [false, true, true, true]);
+}
+
+#[test]
 fn a_needed_endpoint_outlasts_the_loss_of_its_host_only_if_the_relays_may_be_at_fault() {
     let mut world = serving(3, 3, HEAVY, "; ports = { admin = 8000 }");
     let host = world.ledger.host(world.tasks("web")[0].host).name().to_string();
