@@ -32,12 +32,9 @@ const LEAST_METERED: Use = Use { cpu: 0.002, disk: 1e5, network: 2e4 };
 /// In seconds. It covers a job that does two seconds' work in one call.
 const MAX_DEBT: f64 = 10.0;
 /// What one run costs beyond this many seconds is charged three times. Such lumps then lie so far
-/// apart that a stretch which holds two of them is still under half.
+/// apart that a stretch which holds two of them is still under half. So are all the bytes of a job that
+/// has been seen [`CATCHING_UP`]: any run may let out its whole backlog, so small ones must leave room for that.
 const LUMP: f64 = 0.4;
-
-/// Whoever held the floor before may just have let such a lump through, and its debt is not handed over.
-/// So a job that moves bytes first waits for this many seconds.
-const HANDOVER_WAIT: f64 = 2.0;
 
 /// A job that overdraws by more than [`MAX_DEBT`] straight after so long a wait makes up for whatever
 /// it misses. Waiting does not halve it, so it is parked: it stays frozen until the floor is lifted.
@@ -45,7 +42,8 @@ const LONG_WAIT: f64 = 3.0;
 /// What it uses for this many seconds after such a wait is put down to catching up.
 const AFTER_WAIT: f64 = 2.0;
 
-/// The seconds after a brief run in which a job used something that it has no baseline for.
+/// The seconds that pay for a lump of unknown cost: after a brief run in which a job used something that
+/// it has no baseline for, and after a handover if it moves bytes, since its debt is not handed over.
 const UNMEASURED_WAIT: f64 = 4.0;
 const _: () = assert!(LONG_WAIT < UNMEASURED_WAIT);
 
@@ -58,7 +56,7 @@ const KNOWN_AFTER: usize = 6;
 const TRIAL_TICKS: u32 = 2;
 /// The median of this many such runs counts. It gets up to as many again while it is speeding up.
 const TRIAL_RUNS: usize = 5;
-/// A run whose first tick uses this many times as much as its second began with a backlog.
+/// A job that runs this many times faster than it does when free has a backlog.
 const CATCHING_UP: f64 = 1.8;
 /// It waits for its first run, so that a job which is done by then has been halved too.
 const TRIAL_WAIT: f64 = TRIAL_TICKS as f64 * crate::TICK.as_secs_f64() * (1.0 / SHARE - 1.0);
@@ -82,6 +80,8 @@ pub struct Halver {
     unbroken: u32,
     /// Whether another has held it to the floor since it was last observed.
     handed_over: bool,
+    /// Whether it has ever moved bytes much faster when thawed than it does when free.
+    catches_up: bool,
     /// Present while the floor is on.
     hold: Option<Hold>,
 }
@@ -156,7 +156,7 @@ impl Halver {
             && let Some(hold) = &mut self.hold
             && hold.baseline.used.disk + hold.baseline.used.network > 0.0
         {
-            hold.time = Pacer::owing(hold.time.debt().max(HANDOVER_WAIT));
+            hold.time = Pacer::owing(hold.time.debt().max(UNMEASURED_WAIT));
         }
     }
 
@@ -192,9 +192,10 @@ impl Halver {
     pub fn observe(&mut self, seconds: f64, ran: f64, used: Use) {
         self.unbroken = if ran >= 1.0 { self.unbroken.saturating_add(1) } else { 0 };
         let (free, tasks) = ((self.unbroken > 1 && self.capped == 0).then_some(used), self.tasks);
+        self.catches_up |= self.unbroken <= 1 && self.is_burst(used);
         match &mut self.hold {
             Some(hold) => {
-                hold.charge(seconds, ran, used, tasks);
+                hold.charge(seconds, ran, Speed { used, tasks }, self.catches_up);
                 hold.learn(seconds, Speed { used, tasks }, free);
             }
             None => {
@@ -260,6 +261,13 @@ impl Halver {
         self.free_use(self.tasks)
     }
 
+    fn is_burst(&self, used: Use) -> bool {
+        let free = metered(self.unthrottled().unwrap_or_default());
+        [Resource::Disk, Resource::Network]
+            .into_iter()
+            .any(|it| free.of(it) > 0.0 && used.of(it) > CATCHING_UP * free.of(it))
+    }
+
     fn free_use(&self, tasks: usize) -> Option<Use> {
         let latest = |ticks| self.history.iter().take(ticks).map(|speed| speed.with(tasks));
         let means = BASELINES.map(|ticks| mean(latest(ticks))).into_iter();
@@ -269,14 +277,16 @@ impl Halver {
 }
 
 impl Hold {
-    fn charge(&mut self, seconds: f64, ran: f64, used: Use, tasks: usize) {
+    fn charge(&mut self, seconds: f64, ran: f64, Speed { used, tasks }: Speed, catches_up: bool) {
         let baseline = self.baseline.with(tasks);
         let mut cost = self.time.charge(ran, SHARE, seconds, MAX_DEBT);
         let mut spent = 0f64;
         for (pacer, resource) in self.metered.iter_mut().zip(METERED) {
             let (rate, allowed) = (used.of(resource), baseline.of(resource) * SHARES.of(resource));
             if allowed > 0.0 {
-                let lump = (rate - allowed * LUMP / seconds).max(0.0);
+                let is_lumpy = catches_up && resource != Resource::Cpu;
+                let usual = if is_lumpy { 0.0 } else { allowed * LUMP / seconds };
+                let lump = (rate - usual).max(0.0);
                 cost = cost.max(pacer.charge(rate + 2.0 * lump, allowed, seconds, MAX_DEBT));
                 spent = spent.max(rate / allowed * seconds);
             }

@@ -43,10 +43,14 @@ fn jobs() -> impl Iterator<Item = Steady> {
         })
 }
 
+fn most_of_any_5_seconds(work: &[f64]) -> f64 {
+    work.windows(50).map(|ticks| ticks.iter().sum::<f64>() / 5.0).fold(0.0, f64::max)
+}
+
 #[track_caller]
 fn assert_halved(job: &mut Steady, halver: &mut Halver) {
     let work = job.run(halver, 600);
-    let most = work.windows(50).map(|ticks| ticks.iter().sum::<f64>() / 5.0).fold(0.0, f64::max);
+    let most = most_of_any_5_seconds(&work);
     let kept = work.iter().sum::<f64>() / 60.0;
     assert!(most <= 0.5 && kept > 0.05, "{job:?} kept {kept}, and {most} of some 5 s");
 }
@@ -61,6 +65,26 @@ fn a_job_that_catches_up_is_halved_in_breach_after_breach() {
             assert_halved(&mut job, &mut halver);
             halver.set(false);
         }
+    }
+}
+
+#[test]
+fn so_is_one_that_gets_little_done_in_each_run_and_then_all_at_once() {
+    // On a busy machine, a brief run gives it next to no CPU time or a whole slice of it.
+    for (slow, ticks) in (0..100).flat_map(|ticks| [3.0, 10.0, 50.0].map(|it| (it, ticks))) {
+        let mut job = Steady { catches_up: 1.0, speed: 1e6, every: 1, backlog: 0.0, ticks: 0 };
+        let mut halver = Halver::default();
+        for (on, ticks) in [(false, 60), (true, 30), (false, 60)] {
+            halver.set(on);
+            job.run(&mut halver, ticks);
+        }
+        halver.set(true);
+        job.speed = slow;
+        let mut work = job.run(&mut halver, ticks);
+        job.speed = 1e6;
+        work.extend(job.run(&mut halver, 100));
+        let most = most_of_any_5_seconds(&work);
+        assert!(most <= 0.5, "after {ticks} ticks at {slow} times its rate, it kept {most}");
     }
 }
 
@@ -116,16 +140,16 @@ fn so_it_is_by_the_next_agent_although_it_has_a_backlog() {
 
 #[test]
 fn no_handover_lets_it_through_sooner() {
-    for mut job in jobs() {
+    for (mut job, ticks) in jobs().flat_map(|job| (15..60).map(move |ticks| (job, ticks))) {
         let mut halver = Halver::default();
         job.run(&mut halver, 60);
         let mut work = 0.0;
         for _ in 0..10 {
             halver = Halver::knowing(halver.unthrottled().unwrap());
             halver.set(true);
-            work += job.run(&mut halver, 15).iter().sum::<f64>();
+            work += job.run(&mut halver, ticks).iter().sum::<f64>();
         }
-        assert!(work <= 7.5, "{job:?} did {work} of 15 s");
+        assert!(work <= ticks as f64 / 2.0, "{job:?} did {work} of {ticks} s");
     }
 }
 
