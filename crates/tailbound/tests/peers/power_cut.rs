@@ -1,6 +1,11 @@
 //! A host whose disk loses all that was not synced. This needs root, a loop device and mkfs.ext4.
 
-use std::{fs, os::fd::AsRawFd, path::PathBuf, process::Command};
+use std::{
+    fs,
+    os::fd::AsRawFd,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use rustix::mount::{self, UnmountFlags};
 use tailbound_client::api::LogQuery;
@@ -119,6 +124,25 @@ async fn a_power_cut_leaves_no_nuls_in_a_log_but_those_that_its_task_printed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copy_of_a_volume_that_a_replica_has_started_on_outlasts_a_power_cut() {
+    assert_outlasts_a_power_cut(|volume, away| {
+        let folder = volume.parent().unwrap();
+        fs::rename(folder, away).unwrap();
+        run(Command::new("cp").arg("-a").arg(away).arg(folder));
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_was_put_back_into_a_volume_outlasts_a_power_cut() {
+    assert_outlasts_a_power_cut(|volume, away| {
+        fs::rename(volume.join("rows"), away).unwrap();
+        run(Command::new("cp").arg("-a").arg(away).arg(volume.join("rows")));
+    })
+    .await;
+}
+
+/// `put_back` gets a stopped replica's volume, and a free path on its disk.
+async fn assert_outlasts_a_power_cut(put_back: impl FnOnce(&Path, &Path)) {
     let scratch = Scratch::new();
     let disk = Disk::new(&scratch);
     let mut config = small_config(1);
@@ -134,9 +158,7 @@ async fn a_copy_of_a_volume_that_a_replica_has_started_on_outlasts_a_power_cut()
     cluster.client().stop("db").await.unwrap();
     task_where(&cluster, "db", |it| it.id == task.id && it.state == TaskState::Stopped).await;
     fs::write(volume.join("rows"), "confirmed").unwrap();
-    let (folder, away) = (volume.parent().unwrap(), disk.root.join("away"));
-    fs::rename(folder, &away).unwrap();
-    run(Command::new("cp").arg("-a").arg(away).arg(folder));
+    put_back(&volume, &disk.root.join("away"));
     let (_, task) = start(&cluster, 1).await;
 
     cluster.kill("host-1").unwrap();

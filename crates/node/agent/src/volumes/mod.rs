@@ -93,12 +93,12 @@ impl Volumes {
         }
     }
 
-    /// The slow work that [`Self::open`] needs the result of, if the task is the first on a copy.
+    /// The slow work that [`Self::open`] needs the result of, if the task is the first on copied files.
     pub fn survey_copy(&self, task: &TaskAssignment) -> Option<impl FnOnce() -> Survey + use<>> {
         let (volume, names) = (task.volume.as_ref()?, task.template.volumes.clone());
         let copy = Replica(self.find(self.place.claim().ok()?, volume).ok()?);
         let (is_moved, wait) = (volume.source.is_some(), self.place.wait_for(&volume.id));
-        copy.is_new(&names).then_some(move || {
+        copy.needs_sync(&names).then_some(move || {
             // One that is awaited may still grow.
             let is_whole = matches!(wait.try_exists(), Ok(false));
             let count = if is_moved { copy.count() } else { Count::new() };
@@ -120,7 +120,7 @@ impl Volumes {
         self.check_whole((&found, &copy.count), volume, names, user)?;
         found.check_owners(names, user)?;
         // Its new name frees the source for deletion, and after its note it is not checked again.
-        if !copy.is_synced && found.is_new(names) {
+        if !copy.is_synced && found.needs_sync(names) {
             found.sync(names).with_context(|| format!("cannot sync {}", found.0.display()))?;
         }
         if found.0 != folder {

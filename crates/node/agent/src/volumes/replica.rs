@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_wire::{Contents, Count};
 
 use super::{
-    contents::{QUICK, count, is_short_of},
+    contents::{QUICK, count, is_older_than, is_short_of},
     disks::{Mounts, make},
     place::write_or_warn,
 };
@@ -195,6 +195,14 @@ impl Replica {
     /// Whether it exists, and no task has started on it as it is.
     pub fn is_new(&self, names: &[String]) -> bool {
         self.0.is_dir() && !names.iter().all(|name| self.is_as_noted(name))
+    }
+
+    /// Whether it is new, or somebody may have put files into it since its last process ended.
+    pub fn needs_sync(&self, names: &[String]) -> bool {
+        let is_as_left = |name| {
+            is_older_than(&self.0.join(name), &self.0.join(NOTES).join(name)).unwrap_or(false)
+        };
+        self.is_new(names) || self.0.is_dir() && !names.iter().all(is_as_left)
     }
 
     /// Syncs the disks that hold it. Whoever copied it has not, and a program syncs only what it writes.
