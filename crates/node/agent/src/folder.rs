@@ -313,7 +313,18 @@ fn resolve(path: &Path) -> PathBuf {
 
 /// The entries of `folder` whose names are numbers, in order.
 pub fn numbered(folder: &Path) -> Vec<u64> {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    numbers_of(fs::read_dir(folder).into_iter().flatten().flatten())
+}
+
+/// The same, but only a folder that does not exist passes for an empty one.
+pub fn try_numbered(folder: &Path) -> io::Result<Vec<u64>> {
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        entries => Ok(numbers_of(entries?.collect::<io::Result<Vec<_>>>()?.into_iter())),
+    }
+}
+
+fn numbers_of(entries: impl Iterator<Item = fs::DirEntry>) -> Vec<u64> {
     let mut numbers: Vec<u64> =
         entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
     numbers.sort_unstable();

@@ -22,7 +22,7 @@ pub use retention::Retention;
 use tailbound_hierarchy::LogChunk;
 use tailbound_model::Memory;
 
-use crate::folder::numbered;
+use crate::folder::{numbered, try_numbered};
 
 const SEGMENT_BYTES: u64 = 2 << 20;
 /// The newest segments of a task that are kept.
@@ -94,8 +94,13 @@ impl Writer {
 /// `from` if that part has been rotated away, or a power cut took the end of a segment.
 pub fn read(folder: &Path, from: Option<u64>, limit: u64) -> io::Result<LogChunk> {
     // Opened first, so that a rotation cannot take a segment away in mid-read.
-    let open = |start: u64| Some((start, File::open(folder.join(start.to_string())).ok()?));
-    let segments: Vec<(u64, File)> = numbered(folder).into_iter().filter_map(open).collect();
+    let mut segments = Vec::new();
+    for start in try_numbered(folder)? {
+        match File::open(folder.join(start.to_string())) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            file => segments.push((start, file?)),
+        }
+    }
     let (Some((oldest, _)), Some((newest, last))) = (segments.first(), segments.last()) else {
         return Ok(LogChunk { from: 0, bytes: Vec::new(), end: 0 });
     };
@@ -140,6 +145,17 @@ mod tests {
         for from in [Some(3), Some(10), None] {
             assert_eq!(read(scratch.path(), from, 99).unwrap(), chunk(20, "new"));
         }
+    }
+
+    #[test]
+    fn a_log_that_cannot_be_read_is_not_taken_for_an_empty_one() {
+        let scratch = tempfile::tempdir().unwrap();
+        assert_eq!(read(&scratch.path().join("none"), Some(5), 99).unwrap().end, 0);
+        // A link to itself can be neither opened nor listed, even by root.
+        let segment = scratch.path().join("0");
+        std::os::unix::fs::symlink(&segment, &segment).unwrap();
+        assert!(read(scratch.path(), Some(5), 99).is_err());
+        assert!(read(&segment, Some(5), 99).is_err());
     }
 
     #[test]
