@@ -109,12 +109,6 @@ async fn a_task_that_ends_with_no_keeper_alive_keeps_its_exit_code_and_its_last_
     cluster.pause(HOST).unwrap();
     kill(keeper).await;
     cluster.kill(HOST).unwrap();
-    let output = fs::read_link(format!("/proc/{}/fd/1", batch.pid.unwrap())).unwrap();
-    eventually("the reaper to take over", async || {
-        let mut open = fs::read_dir(format!("/proc/{parent}/fd")).unwrap().flatten();
-        open.find(|it| fs::read_link(it.path()).is_ok_and(|file| file == output))
-    })
-    .await;
     scratch.touch("go");
     until_dead(batch.pid.unwrap()).await;
     cluster.restart(HOST).unwrap();
@@ -123,6 +117,24 @@ async fn a_task_that_ends_with_no_keeper_alive_keeps_its_exit_code_and_its_last_
     assert_eq!(logs_with(&cluster, "batch", "").await, "last words\n");
     cluster.client().stop("service").await.unwrap();
     until_dead(parent).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_that_ends_just_before_its_keeper_keeps_its_last_words() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let script = "echo first words; until [ -e $S/go ]; do sleep 0.1; done; echo last words";
+    scratch.submit(&cluster, "batch", script, "tasks = 1").await;
+    let batch = task_in(&cluster, "batch", TaskState::Running).await;
+    let keeper = keeper_of(&batch);
+    logs_with(&cluster, "batch", "first words").await;
+    rustix::process::kill_process(Pid::from_raw(keeper as i32).unwrap(), Signal::STOP).unwrap();
+    let is_stopped = async || status(keeper, "State").filter(|state| state.starts_with('T'));
+    eventually("the keeper to stop", is_stopped).await;
+    scratch.touch("go");
+    until_dead(batch.pid.unwrap()).await;
+    kill(keeper).await;
+    assert_eq!(task_in(&cluster, "batch", TaskState::Succeeded).await.id, batch.id);
+    assert_eq!(logs_with(&cluster, "batch", "").await, "first words\nlast words\n");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,6 +6,7 @@
 
 mod bookmark;
 mod client;
+mod custody;
 mod data_dir;
 mod floor;
 mod mounts;

@@ -1,23 +1,24 @@
 //! The keeper's parent, which inherits its tasks when it dies.
 //!
 //! An exit code goes with its process, and what a FIFO holds goes with its last descriptor. The reaper
-//! keeps both for the next keeper. While its keeper lives it only reaps orphans, and it leaves with
-//! the last task that it has inherited.
+//! keeps both for the next keeper. While its keeper lives it only reaps orphans and holds the FIFOs,
+//! and it leaves with the last task that it has inherited.
 
 use std::{
-    collections::BTreeMap, fs::File, io, os::unix::fs::MetadataExt, process::ExitCode,
+    collections::BTreeMap,
+    fs::File,
+    io,
+    process::{ExitCode, Stdio},
     time::Duration,
 };
 
-use rustix::{
-    fs::{Mode, OFlags},
-    process::{Pid, WaitOptions},
-};
+use rustix::process::{Pid, WaitOptions};
 use tailbound_lifecycle::Exit;
 use tailbound_model::TaskId;
 
 use super::{
     client,
+    custody::{self, Custody, is_in_use},
     process::{Identity, REAP_POLL, REAP_POLLS},
     runs,
 };
@@ -33,7 +34,10 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     // SAFETY: nothing is open yet but what the agent's own parent leaked.
     unsafe { super::detach() }?;
     rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
-    let mut keeper = client::own_command("agent-keeper", folder).spawn()?;
+    // A keeper is still worth starting on a machine that has no thread to spare.
+    let (custody, socket) = Custody::start().ok().unzip();
+    let stdout = socket.map_or_else(Stdio::null, Stdio::from);
+    let mut keeper = client::own_command("agent-keeper", folder).stdout(stdout).spawn()?;
     let identity = Identity::of(Pid::from_child(&keeper))?;
     // Its tasks become ours a moment before it can be awaited.
     while let Some((orphan, _)) = next_zombie()?.filter(|_| !identity.is_going()) {
@@ -48,9 +52,9 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     let (watched, inherited) = (folder.clone(), Vec::from_iter(tasks.keys().copied()));
     // Exits are still worth noting on a machine that has no thread to spare.
     let _ = std::thread::Builder::new().spawn(move || runs::witness_timeouts(&watched, inherited));
-    let flags = OFlags::RDONLY | OFlags::NONBLOCK;
-    let open = |task: &TaskId| rustix::fs::open(folder.output(*task), flags, Mode::empty()).ok();
-    let mut outputs = Vec::from_iter(tasks.keys().filter_map(open).map(File::from));
+    let open = |task: &TaskId| custody::open(&folder.output(*task)).ok();
+    let mut outputs = Vec::from_iter(tasks.keys().filter_map(open));
+    drop(custody);
     while let Some((zombie, exit)) = next_zombie()? {
         let is_it = |_: &_, process: &mut Identity| process.pid == zombie.as_raw_pid() as u32;
         // A SIGKILL with no keeper about is most likely the host's doing, and so costs no retry.
@@ -87,10 +91,6 @@ pub async fn await_note(folder: &Folder, task: TaskId, process: &Identity) -> Ex
         tokio::time::sleep(REAP_POLL).await;
     }
     noted(folder, task, process).unwrap_or(Exit::Unseen)
-}
-
-fn is_in_use(fifo: &File) -> bool {
-    fifo.metadata().is_ok_and(|found| found.nlink() > 0)
 }
 
 /// Waits for a child to end, and leaves it unreaped. `None` means that there is no child.

@@ -22,6 +22,7 @@ use tokio::{
 };
 
 use super::{
+    custody,
     mounts::{Held, Mounts},
     output::{self, Copier, Pace},
     process::{self, Identity},
@@ -183,6 +184,7 @@ impl Runs {
         let task = launch.key.task;
         let output = output::create(&folder.output(task), launch.user, launch.key.committed)?;
         self.copy_output(task, &launch.secrets, launch.key.committed, false)?;
+        let _its_reaper_may_be_dead = custody::hand_over(&folder.output(task));
         reaper::make_room(folder, task);
         // A replica whose FIFO fills up stops serving.
         let copy = || {
