@@ -14,8 +14,18 @@ A replica served 50 restored keys, and none after a power cut. The backup was un
 
 ## Fix
 
-Not tried.
+As a replica's last process ends, the agent notes the sum of the change times in each volume. If that differs at the next start, or there are too many files to look at, it syncs as for a copy.
+A first try compared those times with the note's own. It passed its test and failed the tester's script, which puts the note back too.
+Comparing the noted count would not do: a file that is put back leaves it as it was.
 
 ## Test
 
-None.
+`power_cut::a_file_that_was_put_back_into_a_volume_outlasts_a_power_cut`. Without the fix the file was empty.
+
+## Cost
+
+Such a start waits for all that is unwritten on the volume's disk. With 5,000 files or more, every start does.
+
+## Left
+
+Files that are put in before the agent has seen the last process end, as while the agent is down, pass for that process's own.

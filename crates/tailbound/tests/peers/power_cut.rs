@@ -135,8 +135,10 @@ async fn a_copy_of_a_volume_that_a_replica_has_started_on_outlasts_a_power_cut()
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_that_was_put_back_into_a_volume_outlasts_a_power_cut() {
     assert_outlasts_a_power_cut(|volume, away| {
-        fs::rename(volume.join("rows"), away).unwrap();
-        run(Command::new("cp").arg("-a").arg(away).arg(volume.join("rows")));
+        let folder = volume.parent().unwrap();
+        run(Command::new("cp").arg("-a").arg(folder).arg(away));
+        fs::remove_file(volume.join("rows")).unwrap();
+        run(Command::new("cp").arg("-a").arg(away.join(".")).arg(folder));
     })
     .await;
 }

@@ -29,26 +29,26 @@ pub fn count(volume: &Path, most: u64) -> io::Result<Contents> {
     Ok(Contents { entries, bytes: Some(bytes) })
 }
 
-/// Whether a quick look shows that nothing in the volume has changed since `note` was written. It goes
-/// by the times that no copying can set.
-pub fn is_older_than(volume: &Path, note: &Path) -> io::Result<bool> {
-    let changed = |found: &fs::Metadata| (found.ctime(), found.ctime_nsec());
-    let noted = changed(&note.metadata()?);
-    let (mut entries, mut folders) = (0, vec![volume.to_owned()]);
+/// A number that any change in the volume changes, if a quick look sees all of it. It adds up the
+/// times that no copying can set.
+pub fn stamp(volume: &Path) -> Option<i64> {
+    let changed = |it: &fs::Metadata| it.ctime() << 30 | it.ctime_nsec();
+    let (mut sum, mut entries) = (changed(&volume.metadata().ok()?), 0);
+    let mut folders = vec![volume.to_owned()];
     while let Some(folder) = folders.pop() {
-        for entry in fs::read_dir(folder)? {
-            let entry = entry?;
-            let found = entry.metadata()?;
-            entries += 1;
-            if entries == QUICK || changed(&found) >= noted {
-                return Ok(false);
+        for entry in fs::read_dir(folder).ok()? {
+            let entry = entry.ok()?;
+            let found = entry.metadata().ok()?;
+            (sum, entries) = (sum.wrapping_add(changed(&found)), entries + 1);
+            if entries == QUICK {
+                return None;
             }
             if found.is_dir() && entry.file_name() != "lost+found" {
                 folders.push(entry.path());
             }
         }
     }
-    Ok(changed(&volume.metadata()?) < noted)
+    Some(sum)
 }
 
 pub fn is_short_of(copy: Contents, source: Contents) -> bool {

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_wire::{Contents, Count};
 
 use super::{
-    contents::{QUICK, count, is_older_than, is_short_of},
+    contents::{QUICK, count, is_short_of, stamp},
     disks::{Mounts, make},
     place::write_or_warn,
 };
@@ -35,6 +35,8 @@ struct Note {
     own_disk: bool,
     /// What it held when that task's last process had ended.
     left: Option<Contents>,
+    /// Its [`stamp`] at that time.
+    stamp: Option<i64>,
 }
 
 /// A number alone may be given out again.
@@ -188,7 +190,7 @@ impl Replica {
 
     /// Whether the volume is the very folder that a task last started on.
     pub fn is_as_noted(&self, name: &str) -> bool {
-        let last = self.noted(name).map(|last| Note { left: None, ..last });
+        let last = self.noted(name).map(|last| Note { left: None, stamp: None, ..last });
         self.look(name).is_ok_and(|now| Some(now) == last)
     }
 
@@ -199,8 +201,9 @@ impl Replica {
 
     /// Whether it is new, or somebody may have put files into it since its last process ended.
     pub fn needs_sync(&self, names: &[String]) -> bool {
-        let is_as_left = |name| {
-            is_older_than(&self.0.join(name), &self.0.join(NOTES).join(name)).unwrap_or(false)
+        let is_as_left = |name: &String| {
+            let left = self.noted(name).and_then(|last| last.stamp);
+            left.is_some() && left == stamp(&self.0.join(name))
         };
         self.is_new(names) || self.0.is_dir() && !names.iter().all(is_as_left)
     }
@@ -224,7 +227,8 @@ impl Replica {
     pub fn note_left(&self, names: &[String]) {
         for name in names.iter().filter(|name| self.is_as_noted(name)) {
             let Ok(now) = self.look(name) else { continue };
-            let now = Note { left: count(&self.0.join(name), QUICK).ok(), ..now };
+            let path = self.0.join(name);
+            let now = Note { left: count(&path, QUICK).ok(), stamp: stamp(&path), ..now };
             let text = serde_json::to_vec(&now).unwrap_or_default();
             write_or_warn(&self.0.join(NOTES).join(name), &text);
         }
@@ -283,7 +287,8 @@ impl Replica {
     fn look(&self, name: &str) -> io::Result<Note> {
         let (path, mounts) = (self.0.join(name), Mounts::read()?);
         let own_disk = mounts.holding(&path)? != mounts.holding(&self.0)?;
-        Ok(Note { folder: Inode::of(&self.0)?, volume: Inode::of(&path)?, own_disk, left: None })
+        let (folder, volume) = (Inode::of(&self.0)?, Inode::of(&path)?);
+        Ok(Note { folder, volume, own_disk, left: None, stamp: None })
     }
 }
 
@@ -403,7 +408,7 @@ mod tests {
         fs::create_dir(replica.0.join("data/table")).unwrap();
         fs::write(replica.0.join("data/table/rows"), "one two").unwrap();
         replica.note_left(&names);
-        assert!(replica.is_as_noted("data"));
+        assert!(replica.is_as_noted("data") && !replica.needs_sync(&names));
 
         let copied = copy(&replica.0, &scratch.path().join("copy"));
         assert_eq!(loss(&copied, &names), None);
