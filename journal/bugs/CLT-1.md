@@ -14,8 +14,16 @@ A relative `CMD` was not found.
 
 ## Fix
 
-None; the manual now says so. Reading the image's history for a `WORKDIR` step worked for images built from a Dockerfile, but was left out, as it changes where such images start and had no second test.
+`/` counts if the image's history has a `WORKDIR` step.
 
 ## Test
 
-None.
+`containers::a_container_starts_at_the_root_only_if_its_dockerfile_said_so`, seen to fail without the fix. It builds with podman; BuildKit's form of the step was not tried.
+
+## Cost
+
+Such an image now starts in `/`, where the job's user usually cannot write.
+
+## Left
+
+An image with no such step, as from `podman import --change`, still starts in `/task`. The tester's script makes its image that way.

@@ -105,6 +105,28 @@ async fn a_container_runs_its_images_command_and_its_failures_are_named() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_container_starts_at_the_root_only_if_its_dockerfile_said_so() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let root = scratch.path("root");
+    install("/bin/sh", &root, "bin/sh");
+    // As from a builder that writes `/` unasked: the configuration has it, and no step does.
+    let unasked = Image::import(&root, &["--change=WORKDIR /"]);
+    let asked = Image(format!("{}-asked", unasked.0));
+    fs::write(root.join("Dockerfile"), format!("FROM {}\nWORKDIR /\n", unasked.0)).unwrap();
+    // A search for cached layers would read other tests' images, which come and go.
+    let build = ["build", "--pull=never", "--layers=false", "--tag", &asked.0];
+    run(Command::new("podman").args(build).arg(&root));
+    for (name, Image(image), folder) in [("unasked", &unasked, "/task\n"), ("asked", &asked, "/\n")]
+    {
+        let job =
+            format!("name = '{name}'\nimage = '{image}'\ntasks = 1\ncommand = ['sh', '-c', 'pwd']");
+        common::submit(&cluster, &job).await;
+        task_in(&cluster, name, TaskState::Succeeded).await;
+        assert_eq!(logs_with(&cluster, name, "\n").await, folder);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_container_sees_its_user_and_its_limit_and_gets_an_init_and_its_stop_signal() {
     let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
     let image = Image::build("SIGWINCH");

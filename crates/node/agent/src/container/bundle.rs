@@ -55,7 +55,7 @@ pub fn spec(
     environment.extend(launch.environment.iter().map(|(name, value)| (&**name, value.expose())));
     let env: Vec<String> =
         environment.iter().map(|(name, value)| format!("{name}={value}")).collect();
-    let cwd = image.working_dir.as_deref().filter(|dir| dir.len() > 1).unwrap_or(WORK);
+    let cwd = image.working_dir.as_deref().unwrap_or(WORK);
 
     let mount = |destination: &str, kind: &str, options: &str| {
         let options: Vec<&str> = options.split(',').collect();

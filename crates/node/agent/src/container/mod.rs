@@ -51,6 +51,25 @@ const LOCAL_TRANSPORTS: [&str; 8] = [
 #[serde(rename_all = "PascalCase")]
 struct Inspection {
     config: ImageConfig,
+    history: Option<Vec<Step>>,
+}
+
+/// One instruction of the image's build.
+#[derive(Deserialize)]
+struct Step {
+    created_by: Option<String>,
+}
+
+impl Inspection {
+    /// Some builders write `/` as the folder unasked, so that counts only if a step set it.
+    fn into_config(mut self) -> ImageConfig {
+        let steps = self.history.iter().flatten().filter_map(|step| step.created_by.as_deref());
+        // All builders but BuildKit put a shell and this mark before an instruction.
+        let mut steps = steps.map(|step| step.split_once("#(nop)").map_or(step, |(_, rest)| rest));
+        let is_set = steps.any(|step| step.trim_start().starts_with("WORKDIR "));
+        self.config.working_dir.take_if(|dir| dir.len() < 2 && !(dir == "/" && is_set));
+        self.config
+    }
 }
 
 #[derive(Deserialize)]
@@ -112,7 +131,8 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     let facts = podman(&["container", "inspect", format, &name]).await?;
     // A storage driver with no layers makes a whole copy.
     let (id, layer) = facts.split_once(' ').unwrap_or((&facts, &root));
-    let [Inspection { config }] = serde_json::from_str(&podman(&["image", "inspect", id]).await?)?;
+    let [found]: [Inspection; 1] = serde_json::from_str(&podman(&["image", "inspect", id]).await?)?;
+    let config = found.into_config();
 
     // What the task's own variables override stays out, even if they then come out otherwise.
     let inherited = config.env.iter().flatten().filter_map(|entry| entry.split_once('='));
