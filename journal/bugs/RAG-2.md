@@ -14,8 +14,9 @@ The excuse needs what the task wrote, and the reaper's note has only its exit.
 
 ## Fix
 
-Not tried. RHO-6's fix stays, since running a finished task again is worse.
+The note also holds what the task wrote and how short the disk was. The next keeper reads that, and so does one that has adopted the task.
+A keeper writes the same note for a task that ends on a full disk, since it too may be gone before the agent is back.
 
 ## Test
 
-`tests/known-bugs`, expected to fail.
+`full_disk::a_task_that_fails_on_a_full_disk_is_excused_whenever_its_keeper_dies`. Its first half was seen to fail without the fix. The race of an adopted task has no test of its own.

@@ -19,7 +19,7 @@
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
 //! private/tasks/TASK/run       written by the keeper
-//! private/tasks/TASK/exit      filled in by the reaper if the task outlived its keeper
+//! private/tasks/TASK/exit      filled in if the task outlived its keeper, or ended on a full disk
 //! private/tasks/TASK/overran   left by the keeper or its reaper if the task outlived its `timeout`
 //! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr

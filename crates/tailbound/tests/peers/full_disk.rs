@@ -249,6 +249,41 @@ async fn a_task_that_ends_on_a_full_disk_with_no_keeper_alive_does_not_run_again
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_task_that_fails_on_a_full_disk_is_excused_whenever_its_keeper_dies() {
+    for keeper_dies_first in [true, false] {
+        let scratch = Scratch::new();
+        let disk = Disk::mount(&scratch);
+        let mut cluster = disk.host().await;
+        let script = "until [ -e $S/go ]; do sleep 0.1; done; exit 1";
+        scratch.submit(&cluster, "victim", script, "tasks = 1").await;
+        // It keeps the keeper from leaving by itself.
+        scratch.submit(&cluster, "service", "exec sleep 600", "class = 'reserved'").await;
+        ready_task(&cluster, "service").await;
+        let task = task_in(&cluster, "victim", TaskState::Running).await;
+        let (keeper, pid) = (keeper_of(&task), task.pid.unwrap());
+        if keeper_dies_first {
+            // In this order neither applies the floor, which would leave the task frozen.
+            let stopped = Pid::from_raw(keeper as i32).unwrap();
+            rustix::process::kill_process(stopped, Signal::STOP).unwrap();
+            cluster.pause("host-1").unwrap();
+            kill(keeper).await;
+        }
+        cluster.kill("host-1").unwrap();
+        disk.fill();
+        scratch.touch("go");
+        eventually("it to be reaped", async || status(pid, "State").is_none().then_some(())).await;
+        if !keeper_dies_first {
+            kill(keeper).await;
+        }
+        fs::remove_dir_all(disk.0.join("filler")).unwrap();
+        cluster.restart("host-1").unwrap();
+        let ended = task_where(&cluster, "victim", |it| it.id == task.id && has_ended(it)).await;
+        assert_eq!(ended.state, TaskState::Stopped, "{keeper_dies_first}: {ended:?}");
+        assert!(ended.reason.unwrap().contains("while the host's disk was full"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn exports_that_wait_for_the_collector_leave_the_host_room_for_tasks() {
     let scratch = Scratch::new();
     let disk = Disk::mount(&scratch);

@@ -13,21 +13,38 @@ use std::{
 };
 
 use rustix::process::{Pid, WaitOptions};
+use serde::{Deserialize, Serialize};
 use tailbound_lifecycle::Exit;
 use tailbound_model::TaskId;
 
 use super::{
     client,
     custody::{self, Custody, is_in_use},
-    process::{Identity, REAP_POLL, REAP_POLLS},
+    process::{Identity, REAP_POLL, REAP_POLLS, written_by},
     runs,
 };
-use crate::folder::{self, Folder};
+use crate::{
+    disk::Shortage,
+    folder::{self, Folder},
+};
 
 /// How often it looks whether the last output has been taken.
 const OUTPUT_POLL: Duration = Duration::from_millis(100);
 /// More than any note takes.
 const NOTE_BYTES: usize = 128;
+
+/// What was seen as a process ended, by which a failure on a full disk is judged.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Seen {
+    pub written: u64,
+    pub full: Option<Shortage>,
+}
+
+impl Seen {
+    pub fn now(folder: &Folder, written: u64) -> Self {
+        Self { written, full: Shortage::at(folder.root()).filter(|it| it.obstacle().is_some()) }
+    }
+}
 
 /// Starts a keeper, and stays for as long as it or one of its tasks does.
 pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
@@ -59,10 +76,8 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
         let is_it = |_: &_, process: &mut Identity| process.pid == zombie.as_raw_pid() as u32;
         // A SIGKILL with no keeper about is most likely the host's doing, and so costs no retry.
         for (task, process) in tasks.extract_if(.., is_it).filter(|_| exit != Exit::Signal(9)) {
-            let note = folder::encode(&(process, &exit));
-            if let Err(error) = folder::overwrite(&folder.exit(task), &note) {
-                tracing::warn!(%task, %error, "cannot note an exit");
-            }
+            let seen = written_by(process.pid).map(|written| Seen::now(folder, written));
+            note(folder, task, &process, &exit, seen);
         }
         rustix::process::waitpid(Some(zombie), WaitOptions::empty())?;
         outputs.retain(is_in_use);
@@ -77,6 +92,19 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
 /// Sets room aside for the note of the task's exit, which may come when the disk is full.
 pub fn make_room(folder: &Folder, task: TaskId) {
     let _may_be_there_already = folder::overwrite(&folder.exit(task), &[0; NOTE_BYTES]);
+}
+
+pub fn note(folder: &Folder, task: TaskId, process: &Identity, exit: &Exit, seen: Option<Seen>) {
+    let note = folder::encode(&(process, exit, seen));
+    if let Err(error) = folder::overwrite(&folder.exit(task), &note) {
+        tracing::warn!(%task, %error, "cannot note an exit");
+    }
+}
+
+/// What was seen as the task's `process` ended, if that was noted.
+pub fn seen(folder: &Folder, task: TaskId, process: &Identity) -> Option<Seen> {
+    let (ended, _, seen): (Identity, Exit, _) = folder::load(&folder.exit(task)).ok()?;
+    if ended == *process { seen } else { None }
 }
 
 /// How the task's `process` ended, if a reaper saw that.

@@ -27,10 +27,10 @@ use super::{
     output::{self, Copier, Pace},
     process::{self, Identity},
     protocol::{Aftermath, Launch, Run, RunState, Update},
-    reaper, spawn,
+    reaper::{self, Seen},
+    spawn,
 };
 use crate::{
-    disk::Shortage,
     folder::{self, Folder},
     logs::Writer,
     record::Record,
@@ -107,6 +107,12 @@ impl Runs {
                     let last_words = Copier::open(&folder.output(task), log, &stored.secrets, true);
                     last_words.iter().for_each(Copier::drain);
                 }
+            }
+            let ended = stored.process.as_ref().filter(|_| stored.has_exited());
+            let seen = ended.and_then(|process| reaper::seen(&this.0.folder, task, process));
+            if let Some(Seen { written, full }) = seen {
+                let aftermath = Aftermath { written, started: stored.started, full };
+                this.0.aftermaths.borrow_mut().insert(task, aftermath);
             }
             this.0.runs.borrow_mut().insert(task, stored);
         }
@@ -283,8 +289,15 @@ impl Runs {
         };
         self.drain(task);
         let started = self.0.runs.borrow().get(&task).map(|stored| stored.started);
-        if let Some((written, started)) = written.zip(started) {
-            let full = Shortage::at(self.0.folder.root()).filter(|it| it.obstacle().is_some());
+        let folder = &self.0.folder;
+        // A reaper may have taken an adopted process out of `/proc` first.
+        let noted = main.as_ref().and_then(|main| reaper::seen(folder, task, main));
+        let seen = noted.or_else(|| Some(Seen::now(folder, written?)));
+        if let Some((Seen { written, full }, started)) = seen.zip(started) {
+            // The agent may be away for longer than this keeper stays.
+            if let Some(main) = main.as_ref().filter(|_| full.is_some() && noted.is_none()) {
+                reaper::note(folder, task, main, &exit, seen);
+            }
             self.0.aftermaths.borrow_mut().insert(task, Aftermath { written, started, full });
             self.tell(Update::Ended(task, Aftermath { written, started, full }));
         }
