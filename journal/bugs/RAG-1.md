@@ -14,8 +14,16 @@ The reaper opens a task's pipes only once the keeper has gone. If the task has e
 
 ## Fix
 
-Not tried.
+The keeper passes its reaper a descriptor of each FIFO before the task starts (`keeper/custody.rs`). Passing only the name would leave a race.
 
 ## Test
 
-`tests/known-bugs`, expected to fail.
+`failures::a_task_that_ends_just_before_its_keeper_keeps_its_last_words`, seen to fail without the fix. The test beside it no longer waits for the reaper to open the FIFO.
+
+## Cost
+
+The reaper has one more thread, which wakes each second, and one descriptor for each task.
+
+## Left
+
+A keeper that is killed between reading from a FIFO and writing to the log loses that read, 32 KiB at most. That is known from the code alone.

@@ -14,7 +14,7 @@ Any change to the file counts its whole unfilled end, by the job's user.
 
 ## Fix
 
-Not tried. RHO-1b's fix stays, since a task that fills every host in turn is worse.
+None. Telling a write from growth needs the file's size before the launch, and so a search of the disk at every launch. RHO-1b's fix stays, since a task that fills every host in turn is worse.
 
 ## Test
 
