@@ -30,6 +30,14 @@ pub(crate) struct Times {
     pub end: u64,
 }
 
+impl Times {
+    pub fn later_by(self, seconds: u64) -> Self {
+        let [setup, settle, measure, end] =
+            [self.setup, self.settle, self.measure, self.end].map(|time| time + seconds);
+        Self { setup, settle, measure, end }
+    }
+}
+
 pub(crate) struct Segment<'a> {
     pub rig: &'a Rig,
     pub scenario: &'a Scenario,
@@ -54,15 +62,20 @@ struct Stream {
 }
 
 impl Segment<'_> {
-    pub fn run(&self, scheduler: &mut dyn Scheduler) -> Result<Measured> {
-        let Self { rig, times, .. } = *self;
+    /// A lone machine that is late puts off its `times`, since it has no other to keep in step with.
+    pub fn run(&mut self, scheduler: &mut dyn Scheduler) -> Result<Measured> {
+        let rig = self.rig;
         let services =
             if *self.part == Part::Reference { &[] } else { &self.scenario.services[..] };
         let specs = services.iter().map(|service| service.spec(&rig.program, rig.programs.path()));
         let specs = specs.collect::<Result<Vec<_>>>()?;
         let refusals = scheduler.start_services(&specs)?;
 
-        rig.clock.meet(times.settle)?;
+        match self.scenario.hosts {
+            1 => self.times = self.times.later_by(rig.clock.meet_or_put_off(self.times.settle)?),
+            _ => rig.clock.meet(self.times.settle)?,
+        }
+        let times = self.times;
         let clients = self.start_clients(services, &specs, scheduler)?;
         refusals.keys().for_each(|&service| clients[service].end_after(Duration::ZERO));
         let mut progress = Progress { seen: vec![0; clients.len()], streams: Vec::new() };

@@ -231,7 +231,7 @@ impl<'a> Trial<'a> {
         let times = Times { setup, settle, measure, end: measure + CALIBRATION_SECONDS };
         rig.link.reset()?;
         let mut plain = Plain::new(rig, Rival::Static, Placer { hosts: 1, seed, rotation: 0 })?;
-        let segment = Segment { rig, scenario, part: &Part::Alone, without: None, seed, times };
+        let mut segment = Segment { rig, scenario, part: &Part::Alone, without: None, seed, times };
         let alone = segment.run(&mut plain)?;
         drop(plain);
         let own = alone.windows.iter().map(|it| own_tail(it).context("a service had no requests"));
@@ -243,6 +243,10 @@ impl<'a> Trial<'a> {
 
     fn run_slot(&self, Slot { part, policy, rotation, times }: &Slot) -> Result<Record> {
         let (Self { rig, scenario, .. }, seed) = (self, self.key.seed);
+        let times = match scenario.hosts {
+            1 => times.later_by(rig.clock.meet_or_put_off(times.setup)?),
+            _ => *times,
+        };
         let stem = format!("{}-seed{seed}-{}-host{}", scenario.name, times.measure, rig.host);
         rig.clock.wait_until(Duration::from_secs(times.setup))?;
         rig.link.reset()?;
@@ -263,11 +267,11 @@ impl<'a> Trial<'a> {
                 )?)
             }
         };
-        let segment = Segment { rig, scenario, part, without: policy.without, seed, times: *times };
+        let mut segment = Segment { rig, scenario, part, without: policy.without, seed, times };
         let measured = segment.run(&mut *scheduler)?;
         let (trial, part, host_cpus) = (self.key.clone(), part.clone(), rig.cpus.count());
-        let record =
-            Record { trial, part, host: rig.host, host_cpus, start: times.measure, measured };
+        let start = segment.times.measure;
+        let record = Record { trial, part, host: rig.host, host_cpus, start, measured };
         record.write(&self.options.out, &stem)?;
         Ok(record)
     }

@@ -59,4 +59,27 @@ impl Clock {
         ensure!(late <= MAX_LATENESS, "this machine is {late:.1?} behind the timetable");
         Ok(())
     }
+
+    /// Waits for a Unix second, or for a later one if it has passed. Says how many seconds later.
+    pub fn meet_or_put_off(&self, second: u64) -> Result<u64> {
+        let mut met = second;
+        while self.meet(met).is_err() {
+            self.check()?;
+            met = second.max(Self::now().as_secs() + 1);
+        }
+        Ok(met - second)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_that_has_passed_is_put_off_to_one_that_is_met() {
+        let (clock, now) = (Clock { interrupted: Arc::default() }, Clock::now().as_secs());
+        assert!(clock.meet(now - 10).is_err());
+        let met = now - 10 + clock.meet_or_put_off(now - 10).unwrap();
+        assert!(now < met && met <= Clock::now().as_secs());
+    }
 }

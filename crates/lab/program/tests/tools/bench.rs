@@ -21,7 +21,8 @@ fn a_run_judges_tailbound_and_a_rival_and_leaves_no_link() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("trial.toml"), SCENARIO).unwrap();
     let cpus = tailbound_isolation::CpuSet::allowed().unwrap().to_string();
-    let lane = (std::process::id() % 200 + 50).to_string();
+    // The ports of higher lanes are among those that clusters and their tasks pick from.
+    let lane = (std::process::id() % 36 + 10).to_string();
     let lab = |line: &str| {
         let mut command = Command::new(PROGRAM);
         let output = command.args(line.split(' ')).current_dir(&dir).output().unwrap();
