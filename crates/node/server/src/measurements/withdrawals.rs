@@ -19,6 +19,7 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const REST_FACTOR: u32 = 4;
 
 /// The leader commits an entry every second. A ledger that moves on by more between two looks was stale at the first.
+/// A longer time between two is a pause, after which the ledger may catch up in short steps while the hearing is stale.
 const LONGEST_STEP: Duration = Duration::from_secs(2);
 
 /// The endpoints that silence has taken away.
@@ -27,20 +28,21 @@ pub struct Withdrawn {
     latest: watch::Sender<Arc<Withdrawals>>,
     /// What the last look found. It is held through a look, so that none overtakes a later one.
     absences: Mutex<Absences>,
-    /// The ledger's time up to which the looks have kept step with it, since the peers were asked.
-    followed: parking_lot::Mutex<Option<Steady>>,
+    /// The ledger's time up to which the looks have kept step with it since the peers were asked, and when.
+    followed: parking_lot::Mutex<Option<(Steady, Instant)>>,
     /// Held while they are asked, so that waiting requests share the answer.
     asking: Mutex<()>,
 }
 
 impl Withdrawn {
     fn has_followed(&self, now: Steady) -> bool {
-        self.followed.lock().is_some_and(|until| now.since(until) <= LONGEST_STEP)
+        let followed = *self.followed.lock();
+        followed.is_some_and(|(until, at)| now.since(until).max(at.elapsed()) <= LONGEST_STEP)
     }
 
     fn note_followed(&self, now: Steady) {
         let mut followed = self.followed.lock();
-        *followed = followed.max(Some(now));
+        *followed = Some((followed.map_or(now, |(until, _)| until.max(now)), Instant::now()));
     }
 }
 
@@ -107,5 +109,20 @@ async fn look(replica: &Arc<Replica>) {
     }
     if withdrawn.has_followed(now) {
         withdrawn.note_followed(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_that_was_paused_has_not_followed_however_little_its_ledger_has_moved() {
+        let withdrawn = Withdrawn::default();
+        withdrawn.note_followed(Steady(1000));
+        sleep(INTERVAL).await;
+        assert!(withdrawn.has_followed(Steady(2000)) && !withdrawn.has_followed(Steady(4000)));
+        sleep(Duration::from_secs(4)).await;
+        assert!(!withdrawn.has_followed(Steady(2000)));
     }
 }
