@@ -12,6 +12,6 @@
 
 **Cost.** A host whose volume disk is not mounted makes no such report. After a restore it stays `draining` until the disk is back, or `volume resume --force`.
 
-**Left** (read, not run). Such a task without volumes is told of only after a restore or a start of the agent, and not when a silent host returns with a task that was given up.
+**Left** at first: a silent host that returns with a task that was given up ([OP5-2](OP5-2.md)).
 
 **Check changed.** `every_stored_folder_and_backup_opens_whole` failed with this fix, since its drained host never reports. After a restore or a recovery it now expects exactly `draining`, and from a plain folder still `drained`.

@@ -13,6 +13,8 @@ use crate::{
 
 /// A longer time without a commit is an outage, and no mere election.
 const OUTAGE: Duration = Duration::from_secs(5);
+/// The longest that a load balancer backs off after its polls have failed.
+const POLL_BACKOFF: Duration = Duration::from_secs(20);
 /// A replica that has not been ready for this long is down, and no longer starting.
 const STARTING: Duration = Duration::from_secs(60);
 /// For this long after its rollout a new program can still fail.
@@ -28,7 +30,7 @@ pub(crate) struct Progress {
     fallbacks: OrdMap<JobId, (Release, Steady)>,
     /// Each place that a drain took from a host, until a proven replica fills it elsewhere.
     owed: OrdSet<(JobId, u32, HostId)>,
-    /// When the last outage ended, and how long it was.
+    /// When the last outage ended, and for how long load balancers may back off from then.
     outage: (Steady, Duration),
 }
 
@@ -68,6 +70,9 @@ pub struct Course {
     pub ceiling: Option<u32>,
     /// The same for its last good version.
     pub(crate) stable_ceiling: Option<u32>,
+    /// For a job with volumes, the entry in which a user gave its present number of replicas. After
+    /// a rollback it is 0, since that number may be of any age.
+    pub(crate) counted_at: u64,
 }
 
 /// How the replicas that a version replaces did under traffic.
@@ -196,7 +201,8 @@ impl Ledger {
             .then_some("it is still stopping a task that the servers do not know")
     }
 
-    /// When the cluster last came back from a time without a commit, and how long that was.
+    /// When the cluster last came back from a time without a commit, and for how long load balancers
+    /// may back off from then.
     pub fn last_outage(&self) -> (Steady, Duration) {
         self.added.progress.outage
     }
@@ -207,7 +213,11 @@ impl Ledger {
         let by_wall = if begins_term { next.wall.0.saturating_sub(self.stamp.wall.0) } else { 0 };
         let gap = next.steady.since(self.stamp.steady).max(Duration::from_millis(by_wall));
         if gap > OUTAGE && !self.jobs.is_empty() {
-            self.added.progress.outage = (next.steady, gap);
+            // One that was still backing off from the outage before has seen a single long one.
+            let (ended, backoff) = self.added.progress.outage;
+            let earlier =
+                if self.stamp.steady.since(ended) < backoff { backoff } else { Duration::ZERO };
+            self.added.progress.outage = (next.steady, (earlier + gap).min(POLL_BACKOFF));
         }
     }
 

@@ -75,7 +75,7 @@ pub(crate) struct Notes {
     pub moved_from: OrdMap<(VolumeId, HostId), Vec<u64>>,
     /// For a moved folder on which no task has run yet: the one that it is a copy of.
     pub sources: OrdMap<(VolumeId, HostId), ((VolumeId, HostId), Source)>,
-    /// Copies that are known to be older than a folder of the same name on another host.
+    /// Copies that may be older than a folder of the same name on another host.
     pub outdated: OrdSet<(VolumeId, HostId)>,
     /// The index of the last entry before the latest restore.
     pub restored_at: u64,

@@ -1,4 +1,4 @@
-//! A wait reports no success that a restore has made untrue.
+//! A wait reports no success that a restore or a silence has made untrue.
 
 use std::{
     fs,
@@ -64,5 +64,30 @@ async fn a_host_is_not_drained_while_it_stops_a_task_that_the_backup_lacks() {
     );
     scratch.touch("saved");
     order(&cluster, "host drain host-1 --wait --timeout 1m");
+    until_dead(pid).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_while_it_stops_one_that_was_given_up_in_its_silence() {
+    let (cluster, scratch) = start(3).await;
+    let script = "trap '' TERM; echo up > $S/up; until [ -e $S/saved ]; do sleep 0.1; done";
+    scratch.submit(&cluster, "slow", script, "tasks = 1\nstop_timeout = '5m'").await;
+    let task = ready_task(&cluster, "slow").await;
+    let (pid, host) = (task.pid.unwrap(), task.host.unwrap().to_string());
+    eventually("its trap", async || scratch.path("up").exists().then_some(())).await;
+
+    cluster.pause(&host).unwrap();
+    let has_none = async || (cluster.client().host(&host).await.ok()?.tasks == 0).then_some(());
+    eventually("its task to be given up", has_none).await;
+    order(&cluster, &format!("host drain {host}"));
+    cluster.resume(&host).unwrap();
+    let told = async || {
+        let shown = order(&cluster, &format!("host show {host}"));
+        (shown.contains("draining") && shown.contains("still stopping")).then_some(())
+    };
+    eventually("the host to tell of it", told).await;
+    assert!(is_alive(pid));
+    scratch.touch("saved");
+    order(&cluster, &format!("host drain {host} --wait --timeout 1m"));
     until_dead(pid).await;
 }

@@ -102,6 +102,9 @@ impl Ledger {
             Cause::Rollback => Rollout::RollingBack,
             Cause::Submit | Cause::Restart => Rollout::Rolling,
         };
+        if !spec.template.volumes.is_empty() && *cause != Cause::Restart {
+            self.course_mut(id).counted_at = if *cause == Cause::Submit { index } else { 0 };
+        }
         self.recount_spec_bytes(id, bytes_before);
         let note = match cause {
             Cause::Submit => "",

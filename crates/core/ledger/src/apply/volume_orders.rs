@@ -137,16 +137,14 @@ impl Ledger {
         let (job, replica) = (&volume.id.job, volume.id.replica);
         if volume.role == VolumeRole::Home {
             let job = self.job_named(job.as_str()).filter(|job| job.has_volumes());
-            // A version from before a restore may have been followed by one with more replicas.
-            let job = job.filter(|job| job.declared_index > self.added.volumes.restored_at);
+            // A count from before a restore may have been followed by a higher one.
+            let restored_at = self.added.volumes.restored_at;
+            let job =
+                job.filter(|job| restored_at == 0 || self.course(job).counted_at > restored_at);
             return job.is_some_and(|job| replica >= job.current.replicas);
         }
         // A folder that only turned up may be the home's own disk, or newer than the home.
-        let is_older = |home: &Volume| {
-            volume.id < self.folder_of(home)
-                || self.added.volumes.outdated.contains(&volume.key())
-                    && self.host(home.host).standing == Standing::Present
-        };
+        let is_older = |home: &Volume| volume.id < self.folder_of(home);
         !volume.was_found() || self.volumes.home(job, replica).is_some_and(is_older)
     }
 
@@ -249,9 +247,10 @@ impl Ledger {
             format!("a task still has {id} on {to}; run `tailbound stop {job} --wait` first")
         } else if !is_new && !is_chosen {
             format!(
-                "{to} has an earlier {id}, and a new copy would merge with its \
-                 files. Delete it with `tailbound volume remove {job} --replica {replica} --copy \
-                 {serial} --host {to}`, and copy again; or use it as it is, by adding --copy {serial} here"
+                "{to} already had {id}, which may lack the latest writes, and a new copy would merge \
+                 with its files. If it is the data, as on a disk that was moved, add --copy {serial} here. \
+                 If the data is elsewhere, delete it with `tailbound volume remove {job} --replica \
+                 {replica} --copy {serial} --host {to}`, and copy again"
             )
         } else {
             return Ok(());

@@ -116,7 +116,7 @@ impl Ledger {
         }
     }
 
-    /// A copy that was found before a task ended lacks its last writes.
+    /// A copy that was found before a task ended may lack its last writes.
     pub(super) fn note_volumes_released(&mut self, task: &Task) {
         let id = self.jobs[&task.job].volume_of(task);
         if let Some(volume) = id.and_then(|id| self.volumes.get(&id, task.host)).cloned() {
@@ -124,7 +124,7 @@ impl Ledger {
         }
     }
 
-    /// Notes that what other hosts have under the name of its folder is older.
+    /// Notes that what other hosts have under the name of its folder may be older.
     pub(super) fn outdate_copies(&mut self, latest: &Volume) {
         let name = self.folder_of(latest);
         let copies = self.volumes.of(&name.job, Some(name.replica));

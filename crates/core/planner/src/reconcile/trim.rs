@@ -17,8 +17,6 @@ const QUEUE_PATIENCE: Duration = Duration::from_secs(10);
 /// Of replicas that stop before their successors start, one in this many is down at a time, and at
 /// least one. A group of up to 15 that needs a quorum thus keeps it.
 const DOWN_DIVISOR: usize = 8;
-/// The longest that a load balancer backs off after its polls have failed.
-const POLL_BACKOFF: Duration = Duration::from_secs(20);
 
 /// How many more replicas may be stopped before their successors start.
 struct Turns {
@@ -137,8 +135,8 @@ impl Roster<'_> {
 
     /// Whether load balancers may still be backing off from an outage, and would miss a withdrawal.
     fn may_go_unnoticed(survey: &Survey) -> bool {
-        let (ended, length) = survey.ledger.last_outage();
-        survey.since(ended) < length.min(POLL_BACKOFF)
+        let (ended, backoff) = survey.ledger.last_outage();
+        survey.since(ended) < backoff
     }
 
     /// Stops each surplus replica whose place is safely taken, or whose turn has come.

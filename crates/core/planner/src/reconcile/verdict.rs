@@ -60,8 +60,10 @@ fn is_up_to_date(survey: &Survey, replica: &Replica) -> bool {
     digest.is_some_and(|it| !it.blocked && it.awaited_report <= replica.host.report_sequence)
 }
 
+/// That it is ready is no news if an earlier agent said so, since its host may have lost it.
 pub(super) fn is_heard(survey: &Survey, replica: &Replica) -> bool {
     survey.fresh(replica.host).is_some()
+        && (!replica.task.was_ready() || survey.ledger.is_reported(replica.task))
 }
 
 /// Whether it has served, and has since been down for longer than a blip.

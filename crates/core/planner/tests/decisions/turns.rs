@@ -144,6 +144,26 @@ fn a_stop_first_rollout_waits_for_a_silent_host() {
 }
 
 #[test]
+fn and_for_a_replica_of_which_a_new_agent_has_said_nothing() {
+    let mut world = serving(3, DB);
+    let last = world.tasks("web").into_iter().find(|task| task.index == 2).unwrap();
+    let host = world.ledger.host(last.host).name().to_string();
+    // Its host is back without it, and pulls its image.
+    world.programs.insert("v1", TOLD);
+    world.register(host[1..].parse().unwrap(), 4.0, 2);
+    world.run(5);
+    world.accept(&format!("web v2; {DB}"));
+    world.run(30);
+    assert_eq!(
+        world.tasks("web").iter().filter(|it| it.revision == 1 && !it.is_stopping()).count(),
+        3
+    );
+    world.programs.insert("v1", HEALTHY);
+    world.run(60);
+    assert_eq!(programs(&world), ["v2"; 3]);
+}
+
+#[test]
 fn a_group_that_has_been_down_for_long_gets_its_fix_all_at_once() {
     let mut world = serving(3, DB);
     world.programs.insert("v1", Program { starts: false, ..IDLE });
@@ -283,6 +303,20 @@ fn nor_after_an_outage_through_which_one_server_stays_the_leader() {
     let mut world = serving(1, "replicas = 1");
     world.now = world.now + std::time::Duration::from_secs(40);
     world.run(1);
+    world.accept("web v2");
+    world.run(18);
+    assert_eq!(world.ready("web").len(), 2);
+    world.run(3);
+    assert_eq!(programs(&world), ["v2"]);
+}
+
+#[test]
+fn a_short_outage_after_a_long_one_does_not_cut_the_wait_short() {
+    let mut world = serving(1, "replicas = 1");
+    for seconds in [40, 6] {
+        world.now = world.now + std::time::Duration::from_secs(seconds);
+        world.run(1);
+    }
     world.accept("web v2");
     world.run(18);
     assert_eq!(world.ready("web").len(), 2);

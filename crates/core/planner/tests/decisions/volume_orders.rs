@@ -121,7 +121,12 @@ fn unused_spares_replicas_that_may_have_been_added_after_the_backup() {
     accepted(resume(&mut world, true));
     refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
 
+    // A restart only repeats the backup's count.
     world.run(2);
+    accepted(world.request(Request::Restart { job: "db".parse().unwrap() }));
+    world.run(20);
+    refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+
     world.accept("db v2; volumes = ['data']");
     accepted(order(&mut world, REMOVE_UNUSED));
     assert!(volumes(&world).iter().map(|it| it.2).eq([Home, Removing, Removing]));
@@ -227,6 +232,18 @@ fn a_homes_disk_in_another_host_is_removed_only_by_its_number() {
         accepted(order(&mut world, remove("h3".parse().ok())));
         assert!(volumes(&world).iter().map(|it| it.2).eq([Home, Spare, Removing]));
     }
+}
+
+#[test]
+fn so_is_one_that_was_found_before_the_replicas_task_ended() {
+    let (mut world, first) = on_h1();
+    has(&mut world, "h2", &[&first]);
+    stop(&mut world);
+    world.run(2);
+    refused(order(&mut world, REMOVE_UNUSED), "--copy");
+    refused(order(&mut world, move_to("h2")), "If it is the data");
+    let to = "h2".parse().unwrap();
+    accepted(order(&mut world, VolumeOrder::Move { replica: 0, to, serial: Some(first.serial) }));
 }
 
 #[test]

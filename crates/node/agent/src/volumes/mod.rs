@@ -56,7 +56,7 @@ pub struct Volumes {
     running: Vec<VolumeId>,
     /// Those that a process still has whose task the servers do not know.
     lingering: Vec<VolumeId>,
-    /// Whether such a task, with volumes or not, has had a process ever since that assignment.
+    /// Whether such a task, with volumes or not, has a process.
     is_stopping_forgotten: bool,
     /// What the servers want deleted.
     removals: Vec<VolumeId>,
@@ -261,7 +261,7 @@ impl Volumes {
     pub fn handle_assignment(&mut self, assignment: &Assignment, running: Option<Vec<VolumeId>>) {
         self.epoch = Some(assignment.version.epoch);
         if let Some(running) = running {
-            (self.running, self.is_stopping_forgotten, self.unreported) = (running, true, true);
+            (self.running, self.unreported) = (running, true);
         }
         self.removals.clone_from(&assignment.removals);
         self.sources.handle_assignment(&assignment.sources);
@@ -269,9 +269,8 @@ impl Volumes {
 
     pub fn note_lingering(&mut self, lingering: Vec<VolumeId>, has_unlisted: bool) {
         self.unreported |=
-            self.lingering != lingering || self.is_stopping_forgotten && !has_unlisted;
-        self.is_stopping_forgotten &= has_unlisted;
-        self.lingering = lingering;
+            self.lingering != lingering || self.is_stopping_forgotten != has_unlisted;
+        (self.lingering, self.is_stopping_forgotten) = (lingering, has_unlisted);
     }
 
     /// Deletes what is ordered and not `in_use`, and returns what the servers should be told.
