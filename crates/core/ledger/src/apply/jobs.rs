@@ -102,9 +102,7 @@ impl Ledger {
             Cause::Rollback => Rollout::RollingBack,
             Cause::Submit | Cause::Restart => Rollout::Rolling,
         };
-        if !spec.template.volumes.is_empty() && *cause != Cause::Restart {
-            self.course_mut(id).counted_at = if *cause == Cause::Submit { index } else { 0 };
-        }
+        self.note_count(id, *cause);
         self.recount_spec_bytes(id, bytes_before);
         let note = match cause {
             Cause::Submit => "",
@@ -120,6 +118,13 @@ impl Ledger {
         self.list_profiled(id, true);
         self.index_job(id);
         Ok(id)
+    }
+
+    fn note_count(&mut self, id: JobId, cause: Cause) {
+        if self.jobs[&id].has_volumes() && cause != Cause::Restart {
+            let index = self.version.index;
+            self.course_mut(id).counted_at = if cause == Cause::Submit { index } else { 0 };
+        }
     }
 
     fn recount_spec_bytes(&mut self, id: JobId, before: u64) {
