@@ -31,4 +31,4 @@ Keeping it frozen would be certain, but then no new task could end without its a
 | Measure a job again during a long breach | A job that catches up on everything would clear its backlog in the trial, and break guarantee 4. So one that starts up for over 2 s on a trickle of CPU is still held too low |
 | A share of 49% | Single seconds would pass half. It would win a twentieth of a job's speed, only while the floor is on |
 | Hold for 2 s and not 3 | Two whole seconds on another clock need 3. It would win 0.6 s of work for each breach |
-| No wait after a handover | Without it, a job that catches up did 9.4 s of work in 15 under repeated handovers. The wait costs 2 s, only for a job that moves bytes, and only when an agent pauses or restarts |
+| No wait after a handover | Without it, a job that catches up did 9.4 s of work in 15 under repeated handovers. The wait costs [10 s](bugs/PCD-2.md), only for a job that moves bytes, and only when an agent pauses or restarts |

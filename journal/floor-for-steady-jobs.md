@@ -29,7 +29,7 @@ backlog: 0.1, 0.3, 1.0 and 2.0 s of work. In the model, charging a lump's excess
 2 s; three times keeps every 5 s under half. The price is that such a job keeps only about a tenth during a breach.
 
 The independent fault check then found a job at 56% under repeated pauses of its agent: agent and keeper each began with no debt, and each let one lump
-through. Handing the debt over in the file would be up to a second stale, which is as long as a lump. So whoever takes over first makes a job that moves bytes wait 2 s.
+through. Handing the debt over in the file would be up to a second stale, which is as long as a lump. So whoever takes over first makes a job that moves bytes wait: at first 2 s, and [now 10 s](bugs/PCD-2.md).
 That alone did nothing: the job kept 63 and 66%. The keeper thawed every job as its floor began and again as it ended, and a few milliseconds are enough for
 a backlog. It now leaves a job that owes frozen, for the guard to thaw.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Debt is not handed over, and the wait that stands in for it was 2 s, no longer than the backlogs that the floor is meant to cover. The test handed over every 1.5 s, so the job never ran in it.
 
-**Fix.** The wait is the 4 s that any other run of unknown cost gets, and its own constant is gone.
+**Fix.** Whoever takes over assumes the most that a job can owe, 10 s, and the wait's own constant is gone. The first fix waited 4 s, which was not enough ([RFL-1](RFL-1.md)).
 
-**Test.** `no_handover_lets_it_through_sooner` now tries every period from 1.5 to 6 s, and was seen to fail without the fix.
+**Test.** `no_handover_lets_it_through_sooner` now tries every period from 1.5 to 15 s, and was seen to fail without the fix.
 
-**Cost.** A job that uses the disk or network stays frozen for 4 s after its agent stops or starts, or until the floor lifts.
+**Cost.** A job that uses the disk or network stays frozen for 10 s after its agent stops or starts, or until the floor lifts.

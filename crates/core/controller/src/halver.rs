@@ -42,8 +42,7 @@ const LONG_WAIT: f64 = 3.0;
 /// What it uses for this many seconds after such a wait is put down to catching up.
 const AFTER_WAIT: f64 = 2.0;
 
-/// The seconds that pay for a lump of unknown cost: after a brief run in which a job used something that
-/// it has no baseline for, and after a handover if it moves bytes, since its debt is not handed over.
+/// The seconds after a brief run in which a job used something that it has no baseline for.
 const UNMEASURED_WAIT: f64 = 4.0;
 const _: () = assert!(LONG_WAIT < UNMEASURED_WAIT);
 
@@ -156,7 +155,8 @@ impl Halver {
             && let Some(hold) = &mut self.hold
             && hold.baseline.used.disk + hold.baseline.used.network > 0.0
         {
-            hold.time = Pacer::owing(hold.time.debt().max(UNMEASURED_WAIT));
+            // Whoever held the floor before may just have let a lump through, and its debt is not handed over.
+            hold.time = Pacer::owing(MAX_DEBT);
         }
     }
 

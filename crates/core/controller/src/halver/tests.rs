@@ -89,6 +89,20 @@ fn so_is_one_that_gets_little_done_in_each_run_and_then_all_at_once() {
 }
 
 #[test]
+#[should_panic(expected = "RFL-2")]
+fn so_is_one_that_does_so_before_it_was_ever_seen_to_burst() {
+    let mut job = Steady { catches_up: 2.0, speed: 1.3, every: 1, backlog: 0.0, ticks: 0 };
+    let mut halver = Halver::default();
+    job.run(&mut halver, 60);
+    halver.set(true);
+    let mut work = job.run(&mut halver, 100);
+    job.speed = 1e6;
+    work.extend(job.run(&mut halver, 100));
+    let most = most_of_any_5_seconds(&work);
+    assert!(most <= 0.5, "RFL-2: it kept {most}");
+}
+
+#[test]
 fn one_that_makes_up_for_any_wait_in_one_call_stays_frozen_until_the_floor_lifts() {
     for catches_up in [6.0, 15.0, 1e9] {
         let mut job = Steady { catches_up, speed: 1e6, every: 1, backlog: 0.0, ticks: 0 };
@@ -140,7 +154,9 @@ fn so_it_is_by_the_next_agent_although_it_has_a_backlog() {
 
 #[test]
 fn no_handover_lets_it_through_sooner() {
-    for (mut job, ticks) in jobs().flat_map(|job| (15..60).map(move |ticks| (job, ticks))) {
+    let longer = Steady { catches_up: 4.0, speed: 1e6, every: 1, backlog: 0.0, ticks: 0 };
+    let jobs = jobs().chain([longer]);
+    for (mut job, ticks) in jobs.flat_map(|job| (15..=150).map(move |ticks| (job, ticks))) {
         let mut halver = Halver::default();
         job.run(&mut halver, 60);
         let mut work = 0.0;
