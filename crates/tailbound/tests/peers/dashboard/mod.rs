@@ -22,7 +22,9 @@ fn browser(cluster: &Cluster, url: &str, page: &str) -> Browser {
 async fn submit_a_fleet_of_jobs(cluster: &Cluster) {
     for number in 1..200 {
         let job = format!("name = 'svc-{number}'\n{PROMISE}\nrequire.host = 'hollow-{number}'");
-        common::submit(cluster, &job).await;
+        // It is rightly refused while its one host's measurement is stale.
+        let spec = common::job(cluster, &job);
+        common::eventually(&job, async || cluster.client().apply(&spec, None).await.ok()).await;
     }
     let huge = common::job(cluster, &format!("name = 'huge'\n{PROMISE}\ncpu = 900"));
     assert_eq!(cluster.client().apply(&huge, None).await.unwrap_err().status(), Some(409));
