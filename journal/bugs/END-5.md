@@ -18,4 +18,4 @@ Not tried.
 
 ## Test
 
-None.
+None. A script that delayed the links to the relay by 0.5 s each way did not show it.

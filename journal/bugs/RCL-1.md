@@ -18,4 +18,4 @@ CLT-5's fix was undone.
 
 ## Test
 
-None in the project.
+`tls::a_service_that_has_lost_its_certificate_fails_although_it_serves_a_plain_request`. It was seen to fail with the fix undone.

@@ -18,4 +18,4 @@ That half of CLT-7's fix was undone, with the half of its test that needed it.
 
 ## Test
 
-None in the project.
+`join::long_polls_that_a_traced_request_wakes_do_not_count_although_nothing_overtakes_them`. It was seen to fail with the fix undone.

@@ -18,4 +18,4 @@ It holds 64 KiB, as before, and warns when it splits a line.
 
 ## Test
 
-None in the project.
+`logs::follow_prints_a_progress_bar_that_never_ends_its_line`. With the fix undone it waits for ever, and was stopped after 20 s.

@@ -14,8 +14,8 @@ A service's reset after a whole message ends the request as answered.
 
 ## Fix
 
-Not tried.
+That branch is deleted, so a service's reset before the status fails the call. A stream is still counted 250 ms after its first message, and a later reset is not seen.
 
 ## Test
 
-`tests/known-bugs`, expected to fail.
+`http2::a_reset_soon_after_a_streams_first_message_fails_it_unless_a_status_came_first`. It was seen to fail without the fix, and the tester's script passes.

@@ -18,4 +18,4 @@ Not tried.
 
 ## Test
 
-None.
+`tests/known-bugs`, expected to fail. It also showed with three replicas and no restart of the server, in two runs of two. The cause above does not explain that.

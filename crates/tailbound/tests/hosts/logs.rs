@@ -77,6 +77,16 @@ async fn follow_holds_a_line_until_it_or_its_task_ends() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn follow_prints_a_progress_bar_that_never_ends_its_line() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    scratch.submit(&cluster, "bar", "printf '%0100000d' 7; sleep 3600", "tasks = 1").await;
+    logs_with(&cluster, "bar", "7").await;
+    let mut child = logs(&cluster, &["bar", "--all", "--follow"]);
+    assert!(lines(&mut child).next().unwrap().len() > 64 << 10);
+    assert!(end(child).contains("split a line"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn all_prints_a_line_whole_that_takes_several_answers() {
     let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
     scratch.submit(&cluster, "wide", "printf '%0400000d\\n' 1 2 3", "tasks = 1").await;

@@ -201,9 +201,6 @@ impl Http2 {
             },
             DATA => self.begin_data(side, frame, data, talk)?,
             RST_STREAM if side == CLIENT || is_expired(place, talk) => talk.abandon(place),
-            RST_STREAM if talk.queue().get(place).is_some_and(Ask::may_be_over) => {
-                talk.finish(place)
-            }
             RST_STREAM => talk.fail(place),
             SETTINGS | WINDOW_UPDATE => self.widen(1 - side, frame, body(frame, data)?, talk),
             _ => {}

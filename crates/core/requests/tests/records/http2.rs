@@ -176,3 +176,24 @@ fn a_call_that_ends_at_its_callers_deadline_is_one_that_its_caller_left() {
     }
     assert_eq!(ended("30m", 30, &status(b"2")), "30!");
 }
+
+#[test]
+fn a_reset_soon_after_a_streams_first_message_fails_it_unless_a_status_came_first() {
+    let begun = |messages| {
+        let mut wire = called(1);
+        wire.reply(
+            1,
+            [frame(1, 4, 1, b"\x88"), frame(0, 0, 1, &message(9)).repeat(messages)].concat(),
+        );
+        wire
+    };
+    // gRPC's clients take any reset before the status for an error, even NO_ERROR.
+    for (messages, code) in [(1, 2), (2, 2), (2, 0), (2, 8)] {
+        let reset = frame(3, 0, 1, &[0, 0, 0, code]);
+        assert_eq!(begun(messages).reply(20, &reset).requests(999), "1!");
+        let status = frame(1, 5, 1, b"\x00\x0bgrpc-status\x010");
+        assert_eq!(begun(messages).reply(1, status).reply(20, &reset).requests(999), "1");
+        // A client may leave once it has what it wanted, and its service may reset in return.
+        assert_eq!(begun(messages).ask(19, &reset).reply(20, &reset).requests(999), "1");
+    }
+}

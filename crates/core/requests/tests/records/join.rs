@@ -310,6 +310,38 @@ fn long_polls_with_no_span_and_requests_whose_spans_are_left_out_do_not_count() 
 }
 
 #[test]
+fn long_polls_that_a_traced_request_wakes_do_not_count_although_nothing_overtakes_them() {
+    let (mut join, mut counted, mut late) = (Join::new(START, START, &[TARGET]), 0, 0);
+    for tick in 1..=200 {
+        let now = START + 100 * MS * tick;
+        let (wall, answered) = (EPOCH + now.since(START), now - 10 * MS);
+        let (mut exchanges, mut spans) = (Vec::new(), Vec::new());
+        let took = |took, kind, answered: Mono| Exchange {
+            opened: answered - took,
+            answered,
+            took,
+            kind,
+            ..Exchange::default()
+        };
+        // Each second a message is sent, which ends ten waits. There is no other traffic.
+        if tick % 10 == 0 && tick <= 150 {
+            exchanges.push(took(2 * MS, 1, answered));
+            let (end_unix_nanos, role) = ((wall - 10 * MS).as_nanos() as u64, Role::Served);
+            spans.push(Span { end_unix_nanos, duration: MS, failed: false, role, path: 0 });
+            exchanges.extend([took(900 * MS, 2, answered + 8 * MS); 10]);
+        }
+        let traffic = Traffic { exchanges, settled: now, ..Traffic::default() };
+        let records = join.settle(Clocks { now, wall, fleet: wall }, Some(traffic), &spans);
+        // It has had five rounds to learn from.
+        for piece in records.at_port.iter().filter(|_| tick >= 60) {
+            counted += piece.spans.count();
+            late += piece.spans.tally(TARGET).unwrap().over;
+        }
+    }
+    assert_eq!((counted, late), (10, 0));
+}
+
+#[test]
 fn a_backlog_whose_spans_are_held_up_with_it_is_not_taken_for_long_polls() {
     for rate in [20, 400] {
         let queued = Kind { wait: 700 * MS, lag: 2000 * MS, from_second: 2, ..plain(3 * rate) };

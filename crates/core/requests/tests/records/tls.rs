@@ -139,3 +139,11 @@ fn the_flow_control_of_streamed_replies_is_no_call_but_calls_of_its_size_are_not
     assert_eq!(calls(45, 5, &[39, 43, 52, 56, 95, 216]), 20);
     assert_eq!([calls(43, 1, &[0]), calls(52, 2, &[0])], [20; 2]);
 }
+
+#[test]
+fn a_service_that_has_lost_its_certificate_fails_although_it_serves_a_plain_request() {
+    let mut wire = Wire::open();
+    wire.ask(0, crate::connections::GET).reply(3, b"HTTP/1.1 204 No Content\r\n\r\n");
+    wire.reopen(9).ask(10, record(22, b"\x01", 300)).reply(11, b"HTTP/1.1 400 Bad Request\r\n\r\n");
+    assert_eq!(wire.flag(11, true, FIN).flag(12, false, FIN).requests(999), "3 1!");
+}
