@@ -26,4 +26,4 @@ Such an image now starts in `/`, where the job's user usually cannot write.
 
 ## Left
 
-An image with no such step, as from `podman import --change`, still starts in `/task`. The tester's script makes its image that way.
+An image with no such step, as from `podman import --change`, still starts in `/task`. A script in `tests/known-bugs` shows that, and is expected to fail.

@@ -18,4 +18,4 @@ None. Telling a write from growth needs the file's size before the launch, and s
 
 ## Test
 
-None.
+`tests/known-bugs`, expected to fail.

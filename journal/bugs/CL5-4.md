@@ -1,0 +1,21 @@
+# CL5-4: when the only relay stops, long-dead hosts are listed again
+
+## Found by
+
+A model tester.
+
+## How it showed
+
+Two of the four hosts of a job with volumes died together, and were marked lost and withdrawn. About 2 s after the relay stopped, every server listed their replicas again, for the 15 s that it was down. It did not show with one dead host, or without volumes. It is what remains of [RDI-1](RDI-1.md).
+
+## Cause
+
+By reading: over a quarter of the hosts fell silent, so the two are `Absence::Unclear`. The planner's `withdrawal.rs` keeps every unclear replica when none is heard, lost ones included.
+
+## Fix
+
+Open. None was tried.
+
+## Test
+
+`tests/known-bugs`, expected to fail. CI leaves it out as slow.

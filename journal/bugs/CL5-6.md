@@ -1,0 +1,21 @@
+# CL5-6: a pause of the agent loses a traced service's untraced requests at a coverage of 1
+
+## Found by
+
+A model tester.
+
+## How it showed
+
+A Flask service left one path out of its tracing. A quarter of the requests went there, and all got a 500. In each of six pauses of 4.5 s, two seconds read 0 errors of 30 where the client had 10 of 40. The manual names the loss, but says that coverage shows it. A service with no spans at all was right.
+
+## Cause
+
+By reading: `close` in the coverage crate's `reporter.rs` takes spans as the basis of any second that has one and that the port missed. So the exporter vouches for the whole gap, although the port had been showing requests with no span.
+
+## Fix
+
+Open. None was tried.
+
+## Test
+
+`tests/known-bugs`, expected to fail. CI leaves it out as slow.
