@@ -83,9 +83,11 @@ impl<'a> Roster<'a> {
                 surplus.push((replica, cause));
                 continue;
             }
-            // Replicas come oldest first. The newer wins, unless only the older is ready.
+            // Replicas come oldest first. The newer wins, unless only the older is ready, by the word of
+            // its host's present agent.
             let place = &mut holders[replica.task.index as usize];
-            let older_wins = place.is_some_and(|older| older.is_ready() && !replica.is_ready());
+            let older_wins = !replica.is_ready()
+                && place.is_some_and(|it| it.is_ready() && survey.ledger.is_reported(it.task));
             let loser = if older_wins { Some(replica) } else { place.replace(replica) };
             surplus.extend(loser.map(|loser| (loser, Surplus::Duplicate)));
         }

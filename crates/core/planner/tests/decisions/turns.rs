@@ -164,6 +164,27 @@ fn and_for_a_replica_of_which_a_new_agent_has_said_nothing() {
 }
 
 #[test]
+fn a_starting_replacement_gives_way_only_to_a_replica_that_the_returning_agent_has() {
+    for is_alive in [false, true] {
+        let mut world = serving(3, "class = 'reserved'; replicas = 1");
+        let old = world.tasks("web").remove(0);
+        let host = world.ledger.host(old.host).name().to_string();
+        world.programs.insert("v1", TOLD);
+        world.silent.insert(host.clone());
+        world.run(25);
+        let new = world.tasks("web").into_iter().find(|task| task.id != old.id).unwrap();
+
+        world.silent.clear();
+        world.register(host[1..].parse().unwrap(), 4.0, 2);
+        world.run(2);
+        assert_eq!(world.tasks("web").iter().filter(|task| !task.is_stopping()).count(), 2);
+        tell(&mut world, &old, is_alive, u32::from(!is_alive));
+        world.run(3);
+        assert_eq!(world.tasks("web").iter().any(|task| task.id == new.id), !is_alive);
+    }
+}
+
+#[test]
 fn a_group_that_has_been_down_for_long_gets_its_fix_all_at_once() {
     let mut world = serving(3, DB);
     world.programs.insert("v1", Program { starts: false, ..IDLE });
