@@ -9,7 +9,6 @@
 **Fix.** It waits for each of those jobs to be admitted. What it checks of the dashboard is unchanged.
 
 **Seen in the same runs, and left.** These failed only while the machine stalled for 12 s, or with some 40 clusters more on 8 CPUs:
-- `deploys::apply_waits_out_a_lone_replica_…`, twice. It must end the replica within 10 s of its start, and seems to have been held up for longer.
 - `deploys::no_request_fails_during_a_rolling_deploy`, with one endpoint of two. Not traced.
 - `capacity::a_version_is_tested_…`, whose request timed out, and `volume_orders::after_a_restore_a_job_has_not_stopped_…`, which was refused for a blocked agent.
 - `tasks::each_batch_task_runs_once_and_leaves_no_process`, which found a child's pid alive. The test had lasted long enough for pids to be given out again, but that is a guess. It passed 36 runs of 36 afterwards.

@@ -2,11 +2,15 @@
 
 use std::{net::SocketAddr, time::Duration};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tailbound_client::api::{HostState, RolloutState, WatchQuery};
 use tailbound_devcluster::Cluster;
 use tailbound_workloads::load::{Client, Plan};
 
-use crate::common::{self, eventually, small_config};
+use crate::{
+    common::{self, eventually, small_config},
+    support::status,
+};
 
 /// The router polls as slowly as Traefik does by default.
 const POLL: Duration = Duration::from_secs(5);
@@ -130,10 +134,15 @@ async fn apply_waits_out_a_lone_replica_without_a_check_that_dies_seconds_after_
         .await;
         if dies {
             tokio::time::sleep(Duration::from_millis(500)).await;
-            cluster.pause("host-1").unwrap();
+            // `pause` first searches every process, which can outlast the 10 s on a busy machine.
+            let agent = cluster.node("host-1").pid;
+            let signal = |it| kill_process(Pid::from_raw(agent as i32).unwrap(), it).unwrap();
+            signal(Signal::STOP);
+            let is_stopped = async || status(agent, "State").filter(|it| it.starts_with('T'));
+            eventually("the agent to stop", is_stopped).await;
             scratch.touch(&fatal);
             tokio::time::sleep(Duration::from_secs(silence)).await;
-            cluster.resume("host-1").unwrap();
+            signal(Signal::CONT);
         }
         assert_eq!(
             apply.wait().unwrap().code(),
