@@ -24,5 +24,7 @@ pub use derived::Calm;
 pub use filter::{Names, Patterns, Verdict, is_grpc_failure, is_http_failure};
 pub use intake::{Clocks, Intake, Piece};
 pub use join::{Join, Records, Role, Sampler, Span, Watch};
-pub use port::{CHECK_HOP_LIMIT, Exchange, Legacy, Outcome, Ports, Segment, Sight, Traffic};
+pub use port::{
+    CHECK_HOP_LIMIT, Exchange, Legacy, Limits, Outcome, Ports, Segment, Sight, Traffic,
+};
 pub use queues::{AcceptQueue, CLOSE_WAIT, LinkQueue, reply_wait, run_queue_wait};

@@ -187,7 +187,7 @@ impl Sensors {
         let ports = service.ports();
         if !ports.is_empty() {
             let (id, is_new) = (watched.key.task, now.since(task.started) < YOUNG);
-            self.timing.watch(&task.group, &ports, service.limit(), &task.spans, is_new);
+            self.timing.watch(&task.group, &ports, service.limits(), &task.spans, is_new);
             self.timing.listens(id, &self.network.listening(ports));
         }
     }
@@ -417,7 +417,7 @@ impl Sensors {
                 self.timing.watch(
                     &task.group,
                     &service.ports(),
-                    service.limit(),
+                    service.limits(),
                     &task.spans,
                     false,
                 );

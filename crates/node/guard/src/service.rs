@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailbound_controller::{ServiceReading, Waits};
 use tailbound_isolation::{RunQueueCounter, TaskGroup};
 use tailbound_model::{Mono, SpanKind, Target};
-use tailbound_requests::{Clocks, Join, Records, Traffic, reply_wait, run_queue_wait};
+use tailbound_requests::{Clocks, Join, Limits, Records, Traffic, reply_wait, run_queue_wait};
 use tailbound_wire::{Caveat, Doubt};
 
 use crate::{
@@ -86,9 +86,13 @@ impl Service {
         }
     }
 
-    /// A request that takes longer than this has missed every target.
-    pub fn limit(&self) -> Duration {
-        self.targets.iter().map(|target| target.latency).max().unwrap_or(Join::UNPROMISED)
+    /// When a request has missed some target, and when all.
+    pub fn limits(&self) -> Limits {
+        let latencies = || self.targets.iter().map(|target| target.latency);
+        Limits {
+            tightest: latencies().min().unwrap_or(Join::UNPROMISED),
+            loosest: latencies().max().unwrap_or(Join::UNPROMISED),
+        }
     }
 
     /// The ports at which its requests are timed.
@@ -156,7 +160,7 @@ impl Service {
         sent: Option<u64>,
         elapsed: Duration,
     ) -> ServiceReading {
-        let limit = sent.is_none().then(|| self.limit());
+        let limit = sent.is_none().then(|| self.limits().loosest);
         let sampled = sent.is_none() || self.join.is_by_spans();
         self.is_sampled = sampled;
         let sample = match sampled || !link_wait.is_zero() {

@@ -15,7 +15,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tailbound_isolation::{Nat, Receivers, Sockets, Stacked, Tap, TaskGroup};
 use tailbound_model::{Mono, TaskId};
-use tailbound_requests::{Legacy, Ports, Segment, Traffic};
+use tailbound_requests::{Legacy, Limits, Ports, Segment, Traffic};
 use tailbound_transport::clock;
 use tokio::sync::oneshot;
 
@@ -248,20 +248,20 @@ impl Timing {
         Ok(Self(shared))
     }
 
-    /// Follows a task's `ports`, where a request is late after `limit`. If it `is_new`, it has taken
+    /// Follows a task's `ports`, where a request is late by `limits`. If it `is_new`, it has taken
     /// no request yet.
     pub fn watch(
         &self,
         task: &TaskGroup,
         ports: &[u16],
-        limit: Duration,
+        limits: Limits,
         spans: &Spans,
         is_new: bool,
     ) {
         let patterns = spans.patterns();
         let mut state = self.0.state.lock();
         let watch = state.tasks.entry(task.key().task).or_insert_with(|| {
-            let mut connections = Ports::new(limit, patterns.clone());
+            let mut connections = Ports::new(limits, patterns.clone());
             if !is_new {
                 // The tap may have yet to be opened.
                 connections.lose_packets(clock::now() + STRETCH);
@@ -277,7 +277,7 @@ impl Timing {
                 whole: false,
             }
         });
-        watch.connections.renew(limit, patterns.clone(), spans.sampler());
+        watch.connections.renew(limits, patterns.clone(), spans.sampler());
         watch.ports = ports.into();
         state.set_filter();
         self.0.wanted.notify_all();

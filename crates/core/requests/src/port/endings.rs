@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailbound_model::Mono;
 
 use super::{
-    Exchange, Outcome, Sight, Talk,
+    Exchange, Outcome, STUCK, Sight, Talk,
     ask::{Ask, End, Expects, QUIET, Stage},
     asks::PACED,
     flow::LEAST_PAUSE,
@@ -46,7 +46,7 @@ impl Talk<'_> {
     fn is_let_down(&mut self, place: usize) -> bool {
         self.asks.queue[place].judge_silence(self.at, &self.asks.flow, true);
         let ask = &self.asks.queue[place];
-        let is_late = ask.ending(self.at).took > self.port.limit;
+        let is_late = ask.ending(self.at).took > self.port.tightest;
         is_late && ask.is_due() && self.expects(ask) >= Expects::IfItGivesUp
     }
 
@@ -63,7 +63,7 @@ impl Talk<'_> {
         }
         let is_let_down = self.is_let_down(place);
         let ask = &mut self.asks.queue[place];
-        let may_be_late = ask.waits() && ask.longest(self.at) > self.port.limit;
+        let may_be_late = ask.waits() && ask.longest(self.at) > self.port.tightest;
         if ask.may_be_over() {
             return self.finish(place);
         }
@@ -84,7 +84,7 @@ impl Talk<'_> {
     /// The service has ended the next request with an error, as its client asked it to `at` that time.
     pub fn cancel_next(&mut self, at: Mono) {
         match self.asks.queue.front_mut() {
-            Some(ask) if !ask.waits() || ask.ending(at).took <= self.port.limit => {
+            Some(ask) if !ask.waits() || ask.ending(at).took <= self.port.tightest => {
                 ask.record.verdict = Verdict::Excluded;
             }
             _ => self.mark_failed(0),
@@ -113,7 +113,7 @@ impl Talk<'_> {
                 ask.record.outcome = Outcome::Unanswered;
                 self.count(place, self.at);
             } else {
-                let is_in_time = !ask.waits() || ask.ending(self.at).took <= self.port.limit;
+                let is_in_time = !ask.waits() || ask.ending(self.at).took <= self.port.tightest;
                 ask.left = is_in_time && !ask.may_be_over() && !ask.record.cut_short;
             }
         }
@@ -123,7 +123,7 @@ impl Talk<'_> {
     /// Where clients close their side and wait, one that has left a late reply may have tired of that.
     pub(super) fn settle_unclaimed(&mut self, had_left: bool) {
         for exchange in self.asks.unclaimed.drain(..) {
-            let is_late = exchange.took > self.port.limit;
+            let is_late = exchange.took > self.port.tightest;
             match (had_left, is_late, self.port.half_closers.lead(self.asks.closed)) {
                 (false, ..) | (true, true, Some(1..)) => self.port.emit(exchange),
                 (true, true, Some(_)) => self.port.lose(&exchange),
@@ -216,10 +216,15 @@ impl Talk<'_> {
             ask.may_be_bad |= ask.may_starve;
             return self.cut_short(place);
         }
+        let is_sure = expects == Expects::Yes && !ask.may_be_excluded;
+        if ask.is_due() && is_sure && (self.port.tightest + STUCK..=limit).contains(&ending.took) {
+            // Its own verdict must wait for the looser targets, so it is told of only as a reminder.
+            self.port.alert(Exchange { alerted: true, ..ending });
+        }
         if !ask.is_due() || ask.longest(now) <= limit {
             return;
         }
-        if expects != Expects::Yes || ask.may_be_excluded || ending.took <= limit {
+        if !is_sure || ending.took <= limit {
             if is_old && std::mem::replace(&mut ask.stage, Stage::Counted) == Stage::Waiting {
                 self.port.traffic.unknown +=
                     u64::from(!ask.prelude && ending.verdict != Verdict::Excluded);

@@ -126,7 +126,7 @@ pub struct Traffic {
     pub exchanges: Vec<Exchange>,
     /// How many more there were, of which it could not be seen whether they were good, late or failed.
     pub unknown: u64,
-    /// Those found waiting past every target, with their ages so far.
+    /// Those found waiting past every target, or past any while none is answered, with their ages so far.
     pub overdue: Vec<Exchange>,
     /// Whether requests are overdue and none is being answered.
     pub stuck: bool,
@@ -146,11 +146,22 @@ pub struct Traffic {
     pub whole_since: Mono,
 }
 
+/// The least and the most that a task's targets allow a request.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Past this it has missed a target.
+    pub tightest: Duration,
+    /// Past this it has missed them all.
+    pub loosest: Duration,
+}
+
 /// What all of a task's connections write to and learn from.
 #[derive(Debug)]
 pub(crate) struct Shared {
     /// A request that takes longer than this has missed every target.
     pub limit: Duration,
+    /// One that takes longer than this has missed some target, so its client may give up on it.
+    pub tightest: Duration,
     patterns: Arc<Patterns>,
     traffic: Traffic,
     last_answer: Mono,
@@ -225,10 +236,11 @@ pub struct Ports {
 }
 
 impl Ports {
-    /// `limit` is the loosest of the task's targets.
-    pub fn new(limit: Duration, patterns: Arc<Patterns>) -> Self {
+    /// For a task whose targets have these `limits`.
+    pub fn new(limits: Limits, patterns: Arc<Patterns>) -> Self {
         let shared = Shared {
-            limit,
+            limit: limits.loosest,
+            tightest: limits.tightest,
             patterns,
             traffic: Traffic::default(),
             last_answer: Mono(0),
@@ -258,8 +270,9 @@ impl Ports {
     }
 
     /// Takes a changed promise, filter or sampler.
-    pub fn renew(&mut self, limit: Duration, patterns: Arc<Patterns>, sampler: Sampler) {
-        (self.shared.limit, self.shared.patterns, self.shared.sampler) = (limit, patterns, sampler);
+    pub fn renew(&mut self, limits: Limits, patterns: Arc<Patterns>, sampler: Sampler) {
+        (self.shared.tightest, self.shared.limit) = (limits.tightest, limits.loosest);
+        (self.shared.patterns, self.shared.sampler) = (patterns, sampler);
     }
 
     /// Notes that clients are being sent to the task, whether or not it listens.
@@ -335,7 +348,7 @@ impl Ports {
         let shared = &mut self.shared;
         shared.traffic.settled = now;
         shared.copying.tick(now);
-        let silent = now.since(shared.last_answer) >= STUCK.max(shared.limit);
+        let silent = now.since(shared.last_answer) >= STUCK.max(shared.tightest);
         self.busy.retain(|key| {
             self.connections.get_mut(key).is_some_and(|connection| {
                 connection.review(now, key.0, shared);

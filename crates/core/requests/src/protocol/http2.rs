@@ -163,7 +163,7 @@ fn place_of(stream: u32, talk: &mut Talk<'_>) -> usize {
 
 /// Whether the caller's own deadline has come. The service's timer races the caller's to end such a call.
 fn is_expired(place: usize, talk: &mut Talk<'_>) -> bool {
-    let (at, limit) = (talk.at, talk.port.limit);
+    let (at, limit) = (talk.at, talk.port.tightest);
     talk.queue()
         .get(place)
         .is_some_and(|ask| ask.call.is_expired(at.since(ask.record.opened), limit))

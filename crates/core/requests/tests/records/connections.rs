@@ -132,7 +132,11 @@ fn a_request_wants_a_span_unless_its_caller_may_have_asked_for_none() {
     let wants = |header: &str| {
         let mut wire = Wire::open();
         let patterns = tailbound_requests::Patterns::new(&Default::default()).into();
-        wire.ports.renew(crate::wire::LIMIT, patterns, tailbound_requests::Sampler::Callers);
+        wire.ports.renew(
+            crate::wire::only(crate::wire::LIMIT),
+            patterns,
+            tailbound_requests::Sampler::Callers,
+        );
         wire.ask(0, format!("GET / HTTP/1.1\r\n{header}\r\n\r\n")).reply(1, OK);
         wire.take(9).exchanges[0].wants_span
     };

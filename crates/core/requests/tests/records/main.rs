@@ -8,6 +8,7 @@ mod http2;
 mod join;
 mod protocols;
 mod routes;
+mod targets;
 mod tls;
 mod unknown;
 mod wire;

@@ -14,7 +14,7 @@ use crate::{
 /// Gives how many failed, how many the controller was told had missed, and how many are unknown.
 fn after(filter: SpanFilter, traced: &[(&str, Role)], last: &str) -> (u64, u64, u64) {
     let (mut wire, target) = (Wire::open(), Target { quantile: Quantile::P99, latency: LIMIT });
-    wire.ports.renew(LIMIT, Patterns::new(&filter).into(), Sampler::None);
+    wire.ports.renew(crate::wire::only(LIMIT), Patterns::new(&filter).into(), Sampler::None);
     let (mut join, mut found) = (Join::new(START, START, &[target]), (0, 0, 0));
     let wall = |at: u32| Duration::from_secs(1_800_000_000) + MS * at;
     let get = |path| format!("GET {path} HTTP/1.1\r\n\r\n");

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tailbound_model::{Mono, SpanFilter};
-use tailbound_requests::{Exchange, Outcome, Patterns, Ports, Segment, Traffic, Verdict};
+use tailbound_requests::{Exchange, Limits, Outcome, Patterns, Ports, Segment, Traffic, Verdict};
 
 pub const MS: Duration = Duration::from_millis(1);
 pub const LIMIT: Duration = Duration::from_millis(50);
@@ -13,6 +13,10 @@ pub const FIN: u8 = 1;
 pub const SYN: u8 = 2;
 pub const RST: u8 = 4;
 pub const ACK: u8 = 0x10;
+
+pub fn only(target: Duration) -> Limits {
+    Limits { tightest: target, loosest: target }
+}
 
 /// One connection. Each step takes the time in milliseconds.
 pub struct Wire {
@@ -39,7 +43,7 @@ impl Wire {
     pub fn excluding(exclude: &[&str]) -> Self {
         let exclude = exclude.iter().map(|&pattern| pattern.into()).collect();
         let patterns = Arc::new(Patterns::new(&SpanFilter { exclude, ..SpanFilter::default() }));
-        let (ports, sequences) = (Ports::new(LIMIT, patterns), [u32::MAX - 20, 7]);
+        let (ports, sequences) = (Ports::new(only(LIMIT), patterns), [u32::MAX - 20, 7]);
         Self {
             ports,
             packet: 60_000,

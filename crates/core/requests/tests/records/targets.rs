@@ -1,0 +1,44 @@
+//! A second, looser target hides nothing that the first would show.
+
+use std::sync::Arc;
+
+use tailbound_requests::{Limits, Sampler};
+
+use crate::{
+    connections::{GET, OK},
+    wire::{FIN, LIMIT, MS, RST, Wire},
+};
+
+fn asked() -> Wire {
+    let mut wire = Wire::open();
+    let limits = Limits { tightest: LIMIT, loosest: 10_000 * MS };
+    wire.ports.renew(limits, Arc::default(), Sampler::None);
+    wire.ask(0, GET);
+    wire
+}
+
+#[test]
+fn a_client_that_leaves_between_two_targets_was_let_down() {
+    for flag in [FIN, RST] {
+        assert_eq!(asked().flag(1000, false, flag).requests(2000), "1000?");
+    }
+    assert_eq!(asked().flag(20, false, RST).requests(2000), "");
+    assert_eq!(asked().flag(0, false, FIN).reply(1000, OK).requests(2000), "1000");
+}
+
+#[test]
+fn a_stall_is_told_of_before_the_looser_target_and_its_requests_keep_their_verdicts() {
+    let mut wire = asked();
+    let told = Vec::from_iter((1..=20).filter(|tick| wire.take(100 * tick).stuck));
+    assert_eq!(told, [5, 9, 13, 17]);
+    let ended = wire.reply(9000, OK).take(9100).exchanges;
+    assert_eq!(Vec::from_iter(ended.iter().map(|it| (it.took, it.alerted))), [(9000 * MS, false)]);
+}
+
+#[test]
+fn a_request_between_two_targets_is_no_stall_while_others_are_answered() {
+    let mut wire = asked();
+    for at in (100..3000).step_by(100) {
+        assert!(wire.reopen(at).ask(at, GET).reply(at + 1, OK).take(at + 2).overdue.is_empty());
+    }
+}
