@@ -439,8 +439,9 @@ impl Join {
             Sampler::Any => false,
         };
         let pairs = is_owed_a_span && self.signs.spans_pair_surely(now);
+        let is_no_poll = exchange.took <= self.tightest && self.polls.is_unfiltered(&exchange);
         let counts = exchange.verdict != Verdict::Excluded
-            && self.polls.is_request(now, &exchange, self.loosest, pairs)
+            && (is_no_poll || self.polls.is_request(now, &exchange, self.loosest, pairs))
             && !exchange.counted
             // Beside spans of other work, it is side traffic. A span may have made way for it, though.
             && (bad || held.credited || !self.signs.is_by_spans());

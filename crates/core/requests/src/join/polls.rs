@@ -2,7 +2,7 @@
 //! the job's filter leaves out by a name that the port cannot see.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     time::Duration,
 };
 
@@ -30,6 +30,8 @@ const SURE: i8 = 8;
 pub(super) struct Polls {
     /// For each kind of request, how many more of the latest had a span that counts than did not.
     kinds: HashMap<u32, i8>,
+    /// Those of them that have had a span which the filter leaves out.
+    filtered: HashSet<u32>,
     /// Whether `include` has named the span of a request whose path resembles none of its patterns.
     includes_by_name: bool,
     /// When some timely requests came and were answered.
@@ -66,6 +68,13 @@ impl Polls {
             && self.is_muted(exchange)
     }
 
+    /// Whether nothing but long waits can have muted its kind. Those say nothing of a timely reply.
+    pub fn is_unfiltered(&self, exchange: &Exchange) -> bool {
+        exchange.verdict == Verdict::Counts
+            && exchange.route == 0
+            && !self.filtered.contains(&exchange.kind)
+    }
+
     fn vote(&mut self, now: Mono, exchange: &Exchange, counts: bool, is_late: bool) {
         if exchange.kind == 0 {
             self.last_nameless = (is_late && !counts).then_some(now).or(self.last_nameless);
@@ -74,6 +83,7 @@ impl Polls {
         if self.kinds.len() >= MAX_KINDS {
             let mut kept = 0..MAX_KINDS / 2;
             self.kinds.retain(|_, score| *score < 0 && kept.next().is_some());
+            self.filtered.retain(|kind| self.kinds.contains_key(kind));
         }
         for kind in [exchange.kind, exchange.route].into_iter().filter(|&kind| kind != 0) {
             let score = self.kinds.entry(kind).or_default();
@@ -86,6 +96,7 @@ impl Polls {
         // The agent's own checks may ask for the same path as real requests do.
         if exchange.verdict != Verdict::Excluded {
             self.vote(now, exchange, counts, exchange.took > limit);
+            self.filtered.extend((!counts && exchange.kind != 0).then_some(exchange.kind));
         }
         self.includes_by_name |=
             counts && exchange.verdict == Verdict::Unlisted && exchange.route == 0;

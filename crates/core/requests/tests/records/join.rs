@@ -593,3 +593,20 @@ fn a_request_whose_span_outlasts_its_reply_counts_once_at_either_end_of_an_absen
         assert_eq!(counts.iter().sum::<u64>(), u64::from(requests), "{lag}: {counts:?}");
     }
 }
+
+#[test]
+fn timely_replies_count_at_a_path_that_has_long_polls_and_no_spans() {
+    let polls = Kind { wait: 700 * MS, traced: 0.0, from_second: 2, ..plain(2) };
+    let polls = polls.seen(|it| it.kind = 2);
+    let timely = Kind { wait: Duration::ZERO, rate: 10, from_second: 10, ..polls };
+    let failing = |kind: Kind| kind.seen(|it| it.outcome = Outcome::Failed);
+    run(&[plain(100), polls, timely, failing(timely)]).expect([110, 0, 5], 0.02);
+
+    // A poll that ends early or with an error is still a poll.
+    let [brief, ended] = [100, 700].map(|wait| Kind { wait: wait * MS, ..timely });
+    run(&[plain(100), polls, brief, failing(ended)]).expect([100, 0, 0], 0.02);
+    // What the filter leaves out stays out, though some of its spans are missing.
+    let named = Kind { role: Role::LeftOut, traced: 0.9, from_second: 0, ..timely };
+    run(&[plain(100), polls, named, failing(Kind { traced: 0.0, ..timely })])
+        .expect([100, 0, 0], 0.1);
+}
