@@ -47,16 +47,16 @@ impl Service {
         Self { cluster, endpoint, header, from: clock::wall().seconds().floor() }
     }
 
-    /// Retries until the export is accepted, as an SDK does.
-    async fn export(&self, body: &Value) {
+    /// Retries until the export is accepted, as an SDK does, and gives the answer.
+    async fn export(&self, body: &Value) -> String {
         let http = tailbound_transport::https::client(None).unwrap().build().unwrap();
         let (name, token) = self.header.split_once('=').unwrap();
         eventually("the export to be accepted", async || {
             let post = http.post(format!("{}/v1/traces", self.endpoint)).header(name, token);
             let post = post.header("content-type", "application/json").body(body.to_string());
-            post.send().await.ok()?.error_for_status().ok()
+            post.send().await.ok()?.error_for_status().ok()?.text().await.ok()
         })
-        .await;
+        .await
     }
 
     async fn stop_agent(&mut self, signal: Signal) {
@@ -181,7 +181,10 @@ async fn export_outlives(signal: Signal) {
         StatusCode::OK
     });
     let (mut service, export) = (Service::forwarding_to(collector).await, batch(1));
-    service.export(&export).await;
+    // Spans that a slow disk has yet to take are reported as rejected, and need not outlive the agent.
+    let is_acknowledged =
+        async || (!service.export(&export).await.contains("rejected")).then_some(());
+    eventually("an acknowledgement", is_acknowledged).await;
     service.stop_agent(signal).await;
     is_back.send_replace(true);
     service.cluster.restart(HOST).unwrap();
