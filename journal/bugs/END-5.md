@@ -6,7 +6,7 @@ A model tester.
 
 ## How it showed
 
-At 60 or 120 kbit/s to the relay, events were dated up to 2.2 s before their requests, with every clock right. In some such runs a whole second also kept a coverage of 0.5, which is not traced.
+At 60 or 120 kbit/s to the relay, events were dated up to 2.2 s before their requests, with every clock right. In some such runs a whole second also kept a coverage of 0.5 ([REC5-3](REC5-3.md)).
 
 ## Cause
 

@@ -111,13 +111,19 @@ async fn a_container_starts_at_the_root_only_if_its_dockerfile_said_so() {
     install("/bin/sh", &root, "bin/sh");
     // As from a builder that writes `/` unasked: the configuration has it, and no step does.
     let unasked = Image::import(&root, &["--change=WORKDIR /"]);
-    let asked = Image(format!("{}-asked", unasked.0));
-    fs::write(root.join("Dockerfile"), format!("FROM {}\nWORKDIR /\n", unasked.0)).unwrap();
-    // A search for cached layers would read other tests' images, which come and go.
-    let build = ["build", "--pull=never", "--layers=false", "--tag", &asked.0];
-    run(Command::new("podman").args(build).arg(&root));
-    for (name, Image(image), folder) in [("unasked", &unasked, "/task\n"), ("asked", &asked, "/\n")]
-    {
+    let build = |name: &str, instruction: &str| {
+        let image = Image(format!("{}-{name}", unasked.0));
+        fs::write(root.join("Dockerfile"), format!("FROM {}\n{instruction} /\n", unasked.0))
+            .unwrap();
+        // A search for cached layers would read other tests' images, which come and go.
+        let build = ["build", "--pull=never", "--layers=false", "--tag", &image.0];
+        run(Command::new("podman").args(build).arg(&root));
+        image
+    };
+    let (upper, lower) = (build("upper", "WORKDIR"), build("lower", "workdir"));
+    let cases =
+        [("unasked", &unasked, "/task\n"), ("upper", &upper, "/\n"), ("lower", &lower, "/\n")];
+    for (name, Image(image), folder) in cases {
         let job =
             format!("name = '{name}'\nimage = '{image}'\ntasks = 1\ncommand = ['sh', '-c', 'pwd']");
         common::submit(&cluster, &job).await;

@@ -66,7 +66,7 @@ impl Inspection {
         let steps = self.history.iter().flatten().filter_map(|step| step.created_by.as_deref());
         // All builders but BuildKit put a shell and this mark before an instruction.
         let mut steps = steps.map(|step| step.split_once("#(nop)").map_or(step, |(_, rest)| rest));
-        let is_set = steps.any(|step| step.trim_start().starts_with("WORKDIR "));
+        let is_set = steps.any(|step| step.trim_start().to_uppercase().starts_with("WORKDIR "));
         self.config.working_dir.take_if(|dir| dir.len() < 2 && !(dir == "/" && is_set));
         self.config
     }
