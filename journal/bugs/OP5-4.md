@@ -10,4 +10,4 @@
 
 **Test.** `volume_orders::unused_spares_replicas_that_may_have_been_added_after_the_backup` now restarts first, and was seen to fail without the fix.
 
-**Cost.** One more field in disk format 3. In a cluster that was ever restored, volumes that were scaled away before a rollback or a stop are removed with `--replica`.
+**Cost.** One more field in disk format 3. See also [RL5-1](RL5-1.md).

@@ -11,4 +11,6 @@
 **Left.** `status` and the metrics still count it as ready during the pull, and a server that restarts meanwhile lists its address. Asking the same question there would withdraw every replica for a moment at each restart of an agent.
 The cure is for the agent to report that it is starting the task, which needs a new phase on the wire.
 
-**Test.** `turns::and_for_a_replica_of_which_a_new_agent_has_said_nothing`, seen to fail without the fix.
+**Test.** `turns::and_for_a_replica_of_which_a_new_agent_has_said_nothing`, seen to fail without the fix. `moves/rec5-2-ready-during-a-pull.py` shows what is left.
+
+**Cost.** [RL5-3](RL5-3.md).

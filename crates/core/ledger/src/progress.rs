@@ -71,7 +71,7 @@ pub struct Course {
     /// The same for its last good version.
     pub(crate) stable_ceiling: Option<u32>,
     /// For a job with volumes, the entry in which a user gave its present number of replicas. After
-    /// a rollback it is 0, since that number may be of any age.
+    /// a rollback it is 0.
     pub(crate) counted_at: u64,
 }
 

@@ -132,20 +132,16 @@ impl Ledger {
         Ok(())
     }
 
-    /// Whether it is a spare, or the home of a replica that is known to have been scaled away.
+    /// Whether it is a spare that a replica left, or the home of one that a user has scaled away.
+    /// A folder that only turned up may be the home's own disk, or all the data that there is.
     fn is_unused(&self, volume: &Volume) -> bool {
-        let (job, replica) = (&volume.id.job, volume.id.replica);
-        if volume.role == VolumeRole::Home {
-            let job = self.job_named(job.as_str()).filter(|job| job.has_volumes());
-            // A count from before a restore may have been followed by a higher one.
-            let restored_at = self.added.volumes.restored_at;
-            let job =
-                job.filter(|job| restored_at == 0 || self.course(job).counted_at > restored_at);
-            return job.is_some_and(|job| replica >= job.current.replicas);
+        if volume.role != VolumeRole::Home {
+            return !volume.was_found();
         }
-        // A folder that only turned up may be the home's own disk, or newer than the home.
-        let is_older = |home: &Volume| volume.id < self.folder_of(home);
-        !volume.was_found() || self.volumes.home(job, replica).is_some_and(is_older)
+        let job = self.job_named(volume.id.job.as_str()).filter(|job| job.has_volumes());
+        // A count from before a restore may have been followed by a higher one.
+        let job = job.filter(|job| self.course(job).counted_at > self.added.volumes.restored_at);
+        job.is_some_and(|job| volume.id.replica >= job.current.replicas)
     }
 
     /// A replica's place stays taken until its task is known to have ended.

@@ -247,6 +247,25 @@ fn so_is_one_that_was_found_before_the_replicas_task_ended() {
 }
 
 #[test]
+fn and_one_with_a_lower_number_than_a_home_that_may_be_empty() {
+    let (mut world, home) = on_h1();
+    has(&mut world, "h2", &[&VolumeId { serial: home.serial - 1, ..home }]);
+    refused(order(&mut world, REMOVE_UNUSED), "--copy");
+}
+
+#[test]
+fn unused_spares_the_replicas_of_a_version_that_was_rolled_back() {
+    let (mut world, _) = on_h1();
+    world.run(90);
+    world.accept("db v2; volumes = ['data']; replicas = 3");
+    world.run(5);
+    accepted(world.request(Request::Rollback { job: "db".parse().unwrap() }));
+    world.run(30);
+    assert_eq!((world.tasks("db").len(), volumes(&world).len()), (1, 3));
+    refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+}
+
+#[test]
 fn volumes_are_not_removed_until_their_task_is_known_to_have_ended() {
     let (mut world, _) = on_h1();
     world.silent.insert("h1".into());
