@@ -6,7 +6,7 @@
 
 **Cause.** Any version since the restore was taken for the operator's word on the count. A restart only repeats the backup's, and a rollback may return to it.
 
-**Fix.** The ledger notes when `apply` or `scale` gave the present count. A restart keeps that, and a rollback clears it.
+**Fix.** The ledger notes that `apply` or `scale` gave the present count. A restart keeps that, and a rollback or restore clears it.
 
 **Test.** `volume_orders::unused_spares_replicas_that_may_have_been_added_after_the_backup` now restarts first, and was seen to fail without the fix.
 

@@ -70,9 +70,6 @@ pub struct Course {
     pub ceiling: Option<u32>,
     /// The same for its last good version.
     pub(crate) stable_ceiling: Option<u32>,
-    /// For a job with volumes, the entry in which a user gave its present number of replicas. After
-    /// a rollback it is 0.
-    pub(crate) counted_at: u64,
 }
 
 /// How the replicas that a version replaces did under traffic.

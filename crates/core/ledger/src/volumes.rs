@@ -2,7 +2,7 @@
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, JobName};
+use tailbound_model::{HostName, JobId, JobName};
 use tailbound_wire::{Phase, Source, VolumeId, VolumeUse};
 
 use crate::{Host, HostId, Job, Ledger, Rollout, Standing, Task};
@@ -98,6 +98,8 @@ pub(crate) struct Notes {
     pub untried: OrdSet<(VolumeId, HostId)>,
     /// The hosts that are still stopping a task, with volumes or not, which this ledger never had.
     pub stopping_forgotten: OrdSet<HostId>,
+    /// The jobs with volumes whose present number of replicas a user has given since the latest restore.
+    pub counted: OrdSet<JobId>,
 }
 
 impl Volumes {

@@ -121,10 +121,11 @@ impl Ledger {
     }
 
     fn note_count(&mut self, id: JobId, cause: Cause) {
-        if self.jobs[&id].has_volumes() && cause != Cause::Restart {
-            let index = self.version.index;
-            self.course_mut(id).counted_at = if cause == Cause::Submit { index } else { 0 };
-        }
+        match cause {
+            Cause::Submit if self.jobs[&id].has_volumes() => self.added.volumes.counted.insert(id),
+            Cause::Submit | Cause::Rollback => self.added.volumes.counted.remove(&id),
+            Cause::Restart => None,
+        };
     }
 
     fn recount_spec_bytes(&mut self, id: JobId, before: u64) {

@@ -61,6 +61,7 @@ impl Ledger {
                 self.job_ids.remove(job.name());
                 self.added.runs.forget(id);
                 self.added.mishaps.remove(&id);
+                self.added.volumes.counted.remove(&id);
                 self.release_user(job.name());
                 self.spec_bytes -= job.spec_bytes();
             }

@@ -138,9 +138,9 @@ impl Ledger {
         if volume.role != VolumeRole::Home {
             return !volume.was_found();
         }
-        let job = self.job_named(volume.id.job.as_str()).filter(|job| job.has_volumes());
-        // A count from before a restore may have been followed by a higher one.
-        let job = job.filter(|job| self.course(job).counted_at > self.added.volumes.restored_at);
+        // A count that a restore or a rollback brought back may have been followed by a higher one.
+        let job = self.job_named(volume.id.job.as_str());
+        let job = job.filter(|job| self.added.volumes.counted.contains(&job.id));
         job.is_some_and(|job| volume.id.replica >= job.current.replicas)
     }
 

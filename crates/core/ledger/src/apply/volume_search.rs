@@ -23,6 +23,7 @@ impl Ledger {
         self.added.volumes.unsure = homes.map(Volume::key).collect();
         self.added.volumes.restored_at = self.version.index;
         self.added.volumes.reported.clear();
+        self.added.volumes.counted.clear();
         self.added.volumes.is_searching = true;
     }
 

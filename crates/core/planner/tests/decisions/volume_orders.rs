@@ -254,6 +254,19 @@ fn and_one_with_a_lower_number_than_a_home_that_may_be_empty() {
 }
 
 #[test]
+fn unused_takes_a_replica_that_was_scaled_away_before_its_job_stopped() {
+    let (mut world, _) = on_h1();
+    for replicas in [2, 1] {
+        world.accept(&format!("{DB}; replicas = {replicas}"));
+        world.run(5);
+    }
+    stop(&mut world);
+    world.run(2);
+    accepted(order(&mut world, REMOVE_UNUSED));
+    assert!(volumes(&world).iter().map(|it| it.2).eq([Home, Removing]));
+}
+
+#[test]
 fn unused_spares_the_replicas_of_a_version_that_was_rolled_back() {
     let (mut world, _) = on_h1();
     world.run(90);
