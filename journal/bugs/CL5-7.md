@@ -6,9 +6,8 @@
 
 **Cause.** As in [CL5-2](CL5-2.md), the port knew only the loosest target.
 
-**Fix.** While a task answers nothing, requests that are 0.4 s past the tightest target are told of as reminders. Each still gets its own verdict later.
-Calling every request overdue at the tightest target was rejected: it gets one verdict, so the controller would never hear that it missed a looser one.
+**Tried and undone.** While a task answered nothing, requests that were 0.4 s past the tightest target were told of as reminders. The throttle then came after 2.7 s, and not 9.3.
+But each reminder counts as a miss, so healthy, quiet services read `broken` ([RF5-2](RF5-2.md), [RF5-3](RF5-3.md)). That was worse, and the bug is open.
+Calling every request overdue at the tightest target was rejected too: it gets one verdict, so the controller would never hear that it missed a looser one. It needs a verdict for each target.
 
-**Test.** `targets::a_stall_is_told_of_before_the_looser_target_and_its_requests_keep_their_verdicts`, seen to fail with the loosest target in the tightest's place.
-
-**Limits.** While other requests are answered, or where the agent may not read packets, the controller hears of a slow one only when it ends or passes the loosest target.
+**Test.** `targets::a_stall_is_told_of_before_the_looser_target`, which is expected to fail.

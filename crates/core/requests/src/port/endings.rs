@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailbound_model::Mono;
 
 use super::{
-    Exchange, Outcome, STUCK, Sight, Talk,
+    Exchange, Outcome, Sight, Talk,
     ask::{Ask, End, Expects, QUIET, Stage},
     asks::PACED,
     flow::LEAST_PAUSE,
@@ -216,15 +216,10 @@ impl Talk<'_> {
             ask.may_be_bad |= ask.may_starve;
             return self.cut_short(place);
         }
-        let is_sure = expects == Expects::Yes && !ask.may_be_excluded;
-        if ask.is_due() && is_sure && (self.port.tightest + STUCK..=limit).contains(&ending.took) {
-            // Its own verdict must wait for the looser targets, so it is told of only as a reminder.
-            self.port.alert(Exchange { alerted: true, ..ending });
-        }
         if !ask.is_due() || ask.longest(now) <= limit {
             return;
         }
-        if !is_sure || ending.took <= limit {
+        if expects != Expects::Yes || ask.may_be_excluded || ending.took <= limit {
             if is_old && std::mem::replace(&mut ask.stage, Stage::Counted) == Stage::Waiting {
                 self.port.traffic.unknown +=
                     u64::from(!ask.prelude && ending.verdict != Verdict::Excluded);

@@ -126,7 +126,7 @@ pub struct Traffic {
     pub exchanges: Vec<Exchange>,
     /// How many more there were, of which it could not be seen whether they were good, late or failed.
     pub unknown: u64,
-    /// Those found waiting past every target, or past any while none is answered, with their ages so far.
+    /// Those found waiting past every target, with their ages so far.
     pub overdue: Vec<Exchange>,
     /// Whether requests are overdue and none is being answered.
     pub stuck: bool,
@@ -348,7 +348,7 @@ impl Ports {
         let shared = &mut self.shared;
         shared.traffic.settled = now;
         shared.copying.tick(now);
-        let silent = now.since(shared.last_answer) >= STUCK.max(shared.tightest);
+        let silent = now.since(shared.last_answer) >= STUCK.max(shared.limit);
         self.busy.retain(|key| {
             self.connections.get_mut(key).is_some_and(|connection| {
                 connection.review(now, key.0, shared);
