@@ -74,3 +74,8 @@ Builds from before and after them ran the same two commands in turn, three times
 
 Every request was counted in every run. The agent uses another sixth more CPU for small requests, which makes about half more than c88506b. The burst is level.
 Large replies, forwarding through the disk, and the write before a `/latency` query were not timed.
+
+## The fixes of several targets, long polls and gRPC resets
+
+48c308e2 and 66a36a4d ran the first of those commands in turn, three times each. The agent used 0.140, 0.172 and 0.180 cores before, and 0.185, 0.151 and 0.178 after, which is level within the noise.
+With the load's extra it was 0.41, 0.41 and 0.63, against 0.71, 0.28 and 0.53. Every request was counted. Handing each task's output to the reaper, at its launch, was not timed.
