@@ -10,4 +10,4 @@ forgets its best offset and believes the delayed beacon.
 **Fix.** Only weighed. Adding the time to both clocks changes the stamp from which the age of a measurement is worked out. Not adding it biases every host by up to 250 ms.
 A wider threshold would hide real steps of that size. The held time should travel in a field of its own.
 
-**Test.** None.
+**Test.** `moves/rec5-3-brief-pause-sets-time-back.py` in `tests/known-bugs`, expected to fail.

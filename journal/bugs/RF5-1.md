@@ -8,4 +8,4 @@
 
 **Fix.** Only weighed. Counting it as late at its age would call it good for the looser target, which nobody saw. It should be unknown for that one, and a request has one verdict for all. CL5-2's fix stays, since that bug hid hung requests.
 
-**Test.** None.
+**Test.** `figures/rf5-1-cancels-between-two-targets.py` in `tests/known-bugs`, expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Not tried.
 
-**Test.** None.
+**Test.** `figures/rf5-3-tls-long-polls-at-a-quiet-service.py` in `tests/known-bugs`, expected to fail.

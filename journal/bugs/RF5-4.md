@@ -8,4 +8,4 @@
 
 **Fix.** Not tried.
 
-**Test.** None.
+**Test.** `figures/rf5-4-grpc-cancels-through-nginx.py` in `tests/known-bugs`, expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Not tried. The kernel would have to move the bytes in one call.
 
-**Test.** None.
+**Test.** `moves/rh5-3-keeper-kill-drops-lines.py` in `tests/known-bugs`, expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Only weighed. Giving it a turn would also stop a live replica in the moment between its agent's restart and first report. The cure is REC5-2's. That fix stays, since losing a majority is worse than this wait.
 
-**Test.** None.
+**Test.** `moves/rl5-3-deploy-waits-for-a-hung-pull.py` in `tests/known-bugs`, expected to fail.

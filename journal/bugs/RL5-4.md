@@ -8,4 +8,4 @@
 
 **Fix.** Not tried. The flag needs a report of its own. OP5-2's fix stays, since this takes a missing disk as well.
 
-**Test.** None.
+**Test.** `moves/rl5-4-draining-without-the-volume-disk.py` in `tests/known-bugs`, expected to fail.
