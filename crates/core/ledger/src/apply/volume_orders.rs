@@ -80,9 +80,9 @@ impl Ledger {
         let none = match kept.is_empty() {
             true => no_volumes(job, replica),
             false => Refusal::InUse(format!(
-                "nothing is unused: {job} would get its volumes back, and a spare that is left may be \
-                 its latest data. To delete them all, stop it and leave out --unused; for one spare, \
-                 give --replica and --copy"
+                "nothing is unused: {job} may get its volumes back, and a spare that is left may be \
+                 its latest data. To delete them all, stop it and leave out --unused; for one replica, \
+                 give --replica in its place, and for one spare --copy too"
             )),
         };
         self.doom(doomed, none)
