@@ -120,7 +120,7 @@ async fn a_container_starts_at_the_root_only_if_its_dockerfile_said_so() {
         run(Command::new("podman").args(build).arg(&root));
         image
     };
-    let (upper, lower) = (build("upper", "WORKDIR"), build("lower", "workdir"));
+    let (upper, lower) = (build("upper", "WORKDIR"), build("lower", "workdir\t"));
     let cases =
         [("unasked", &unasked, "/task\n"), ("upper", &upper, "/\n"), ("lower", &lower, "/\n")];
     for (name, Image(image), folder) in cases {

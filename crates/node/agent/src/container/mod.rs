@@ -65,8 +65,9 @@ impl Inspection {
     fn into_config(mut self) -> ImageConfig {
         let steps = self.history.iter().flatten().filter_map(|step| step.created_by.as_deref());
         // All builders but BuildKit put a shell and this mark before an instruction.
-        let mut steps = steps.map(|step| step.split_once("#(nop)").map_or(step, |(_, rest)| rest));
-        let is_set = steps.any(|step| step.trim_start().to_uppercase().starts_with("WORKDIR "));
+        let steps = steps.map(|step| step.split_once("#(nop)").map_or(step, |(_, rest)| rest));
+        let mut instructions = steps.filter_map(|step| step.split_whitespace().next());
+        let is_set = instructions.any(|it| it.eq_ignore_ascii_case("WORKDIR"));
         self.config.working_dir.take_if(|dir| dir.len() < 2 && !(dir == "/" && is_set));
         self.config
     }
