@@ -65,6 +65,48 @@ This was measured by overloading an 8-core machine: 8,000 hosts, 30,000 service 
 
 [The measured build](measured-at-scale.md) has the final figures.
 
+## With teams and routers
+
+Release builds ran `tailbound-lab lab scale burst` on a quiet 32-core AMD EPYC virtual machine. The first four rows took turns, and the last ran afterwards. No run found a wrong count.
+
+| Build | Flags | Tasks placed a second | Median |
+|---|---|---|--:|
+| 273a428 | | 61,600; 57,800; 66,400 | 61,600 |
+| 243ed8c3 | `--calls 0` | 66,700; 51,900; 57,900 | 57,900 |
+| | `--calls 0 --teams 1` | 57,600; 63,900; 62,100 | 62,100 |
+| | `--calls 0 --teams 1000` | 49,100; 52,800; 53,200 | 52,800 |
+| | None, so each host calls 20 services | 66,500; 61,800; 62,600 | 62,600 |
+
+On the same load the new median is 6% lower, just inside the old build's range. A burst lasts 3 to 4 s, and three runs cannot show so small a change.
+
+1,000 teams were slower than one in every round, by 15, 17 and 14%. The aim was under 10%. Against the default team's noisier row, the median is 9% lower.
+
+## The teams' cost again
+
+We profiled the same burst on the planner and the ledger alone, in one thread of a debug build on a busy machine. The counts are exact, and the times are of one run.
+
+| Teams | Hosts touched, summed over entries | Pairs of a job and a host | Dispatches | CPU ms to submit, plan, apply and report |
+|--:|--:|--:|--:|---|
+| 1 | 15,564 | 25,900 | 5,276 | 85, 287, 277, 313 |
+| 1,000 | 16,400 | 35,075 | 6,116 | 120, 428, 369, 360 |
+
+No function stood out. Finding the changed teams is 1% of the samples, and looking teams up by name about 3%. Fair shares make turns shorter, so each host gets tasks of more jobs,
+and only other decisions could save that. **The scheduler was left as it was.**
+
+The benchmark had a flaw, though. It made the teams between the services' start and the burst, so with 1,000 teams the burst began seconds later in the services' life. It now makes them first.
+A release build of a6225ef4, with a switch for the old order, ran these in turn on a quiet 32-core AMD EPYC virtual machine. No run found a wrong count.
+
+| Teams | Thousands of tasks placed a second | Median | Mean | The busiest server's CPU seconds, mean |
+|---|---|--:|--:|--:|
+| 1 | 78.2, 74.9, 83.2, 89.9, 89.1, 88.4, 90.2, 89.1 | 88.7 | 85.4 | 7.1 |
+| 1,000 | 81.8, 74.5, 78.6, 97.0, 88.5, 99.5, 85.3, 79.6 | 83.6 | 85.6 | 7.5 |
+| 1,000, in the old order | 86.3, 89.6, 98.9, 112.3, 115.7, 104.6, 104.3, 88.2 | 101.6 | 100.0 | 5.9 |
+
+So the teams cost 6% at the median, nothing at the mean, and 6% of the leader's CPU. A burst's end is polled every 0.2 s, which is 8% of one run.
+
+We expected the old order to be the slow one. It was the fastest in every round. So the order moves the result by more than the teams do,
+but it does not explain the earlier 15%, which came from another build on another machine and did not repeat.
+
 ## Wrong guesses
 
 - Reading the code, we took signatures for the whole cause, since one task signs for each relay. That task was never busy all the time, and neither was the batch lane.

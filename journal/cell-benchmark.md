@@ -4,7 +4,7 @@
 
 The [first benchmark](benchmark.md) has at most five hosts and endless jobs, for which a restart is free. It gave a6806c9 a harvest of 0.9 on its
 fleets. With real jobs that end, the same build loses a fifth of its work to its own kills, and finishes less than static priority does.
-[The method and the present figures](../docs/harvest.md#a-cell) are in the manual.
+[The method and the present figures](../docs/harvest-benchmarks.md#a-cell) are in the manual.
 
 ## Choices
 
@@ -130,7 +130,7 @@ Runs 14 to 19 had 12 hosts a part, dealt in order of their making, and neighbour
 | 24 | Paired trials; the estimator | 1.75; 1.97 | 17, 0, 8, 7, 6; 21, 5, 26, 5, 10 | 3 and 31 moves |
 | 25 | `alone`, 150 s; `village` on 37 hosts held to one CPU | | 3, 0, 0, 1, 0 | The baseline of runs 26 to 28, and a rehearsal |
 
-Then f18a4a8 was measured once. [The manual](../docs/harvest.md#results) has the tables. Runs 26 to 28 lasted 240 s.
+Then f18a4a8 was measured once. [The manual](harvest-before-rations.md#on-a-cell) has the tables. Runs 26 to 28 lasted 240 s.
 
 | Run, seed | Bad windows: Tailbound | `static` | `labels` | Void |
 |---|---|---|---|---|

@@ -45,7 +45,7 @@ Freezing a job that holds a lock stops the service that waits for it. Inferring 
 blamed locks on VMs that had none, and failed on a real `flock`. The guard now reads `/proc/locks`. On the judge, extra bad windows
 fell from 37% to none.
 
-`shared/cases/stress/frozen-lock.sh` once had 9 bad seconds against about 4 with no scheduler. That was the busy machine's doing. On four VMs of 8 vCPUs, twice each and
+A trial in which a frozen job held a service's lock once had 9 bad seconds against about 4 with no scheduler. That was the busy machine's doing. On four VMs of 8 vCPUs, twice each and
 alternately, 1ff340a had 4 in every run, and so did the control. `why` named the lock in the run that we read. In three runs the floor's first freeze caught the job with
 the lock, which raised one of those seconds from 43 ms to 115 to 137 ms.
 

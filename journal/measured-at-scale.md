@@ -88,3 +88,54 @@ No history's file was ever over 250 of its 256 MiB.
 
 The server that failed is the only judged one that never held [the 250,000 filling jobs](retention.md#job-records-the-historys-file-and-relays-that-take-over) since its start, so it is the best evidence, and the other two servers' fall says little.
 It gained most of its 34 MiB in the first 13 minutes. A heap that was loaded compactly from a snapshot and then gains gaps would do that, but so might a leak that the others' gaps hide. We did not count its live bytes.
+
+## The summary that the manual gave
+
+All are from AMD EPYC virtual machines with cgroup v1, with fsync on and TLS between nodes. A range covers three runs; any other figure is from one.
+
+**Placement and admission** (simulated), on 32 cores, in turn with release 0.1.0:
+
+| | Hosts | The measured build | 0.1.0 |
+|---|--:|---|---|
+| A burst, tasks placed a second | 4,000 | 60,600-62,900 | 46,300-50,000 |
+| | 20,000 | 36,200-47,000 | 18,300-27,300 |
+| Admission when light: p50; p99, ms | 4,000 | 4.0-4.5; 8.4-9.8 | 3.7-4.3; 7.4-10.9 |
+| | 20,000 | 5.5; 20 | |
+| Admission at 500 a second: p50; p99, ms | 4,000 | 5.7-6.0; **15.8-17.2** | 4.8-5.8; 9.2-10.9 |
+| | 20,000 | 8.3; **38** | |
+
+Busy admission's p99 is half as long again as 0.1.0's. The aims are a p99 of 5 ms when light, which is missed, and of 20 ms when busy, which is missed at 20,000 hosts.
+
+**The soak** (simulated):
+
+| | 4,000 hosts, on 8 cores | 20,000 hosts, on 32 cores |
+|---|---|---|
+| Length | An hour, through five faults | 2 minutes, with no faults |
+| Service tasks; batch tasks a second | 60,000; 2,000 | 300,000; 10,000, with at most 265 queued at a reading |
+| Measurement age at the leader, p99 | 1.7 s; at most 1.8 in a fault | 1.9 s |
+| The leader | 0.9-1.1 cores; 900-920 MiB and 268 MiB of disk, with every limit reached | 2.2-2.4 cores; 1,115 MiB and rising |
+| A relay, with 1,000 and 2,500 hosts | 0.2-0.3 cores, 45-51 MiB | 0.7 cores, 72 MiB |
+| Flat memory and disk | **Failed** by one restarted follower, which went from 656 to 690 MiB where 688 was allowed. All other memory and every disk was flat | Too short to judge |
+
+**4,000 real agents** at 40 million spans a second for 10 minutes, through a failover and 480 hosts cut off for 45 s:
+
+| | Measured |
+|---|---|
+| Window readings that were exact | 313,143 of 313,260. **The run failed** on the other 117, all from its first 7 s: up to 10 too many requests over target in 11 million, or one span short. The hosts' `--ports` overlapped their ephemeral ports, which is the likely cause |
+| Fresh readings that overstated their coverage | 0 of 20,924 |
+| The cut-off hosts' tasks all ran elsewhere after | 20 s |
+| After healing: the outage's counts exact; its coverage 1 | 15 s; 19 s |
+| Measurement age, p99 | 1.6 s |
+| An agent with its keeper, but not the reaper, for 10,000 spans a second | 1.2-1.7% of a core and 63 MiB |
+| The leader; a follower | 0.4-0.7 cores and up to 233 MiB; 0.2-0.4 cores and up to 192 MiB, both still rising |
+
+**Operations and reads** (simulated), at 4,000 hosts. All nodes shared 8 cores, which they filled, and busy admission's p99 there was 41 ms.
+
+| | Measured |
+|---|---|
+| From the leader's death or pause to the next admission | 0.8-1.0 s, in four trials |
+| Admission's p99 during snapshots; while the largest service restarts (several at once) | 111; 78 ms |
+| Restarting 3,700 replicas: until answered; until done | 0.2 s; 24 s |
+| `fleet`; `/metrics`; a backup | 42; 97; 179 ms. At 20,000 hosts, on 32 cores: 135; 286; 416 ms |
+| `status`; `capacity` of 3,700 replicas; their `logs` | 132; 21; 563 ms. One of three requests for logs took 4 s |
+| `report` on 900 services with a minute or two of history; on one | 454; 17 ms |

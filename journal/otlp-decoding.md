@@ -32,7 +32,7 @@ for the same reason.
 
 - *The scan would be three times as fast, as it was alone.* It was 8% faster. A profile put 44% of the receiver's time
   in two small functions that the compiler had not inlined despite `#[inline]`. Forcing it (`56d63e4`) gave the figures
-  in [the manual](../docs/tracing.md#what-it-costs): a third more over HTTP, and no gain beyond noise over gRPC. gRPC was
+  in [the measurements of 0.1.0](measurements-of-0.1.0.md#the-span-receiver): a third more over HTTP, and no gain beyond noise over gRPC. gRPC was
   not profiled.
 - *Decoding is the cost.* For a quiet service it is not: with 8 spans a batch both decoders give 0.4 million a second
   over HTTP and 0.2 over gRPC.

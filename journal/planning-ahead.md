@@ -98,7 +98,7 @@ quarter of its rate, so the dispatcher now uses them only for a second after a n
 
 ## Old against new
 
-`0391ac5`, before this round, and `8459452` ran in turn on one machine, under the new benchmark program, so both had connected clients.
+`0391ac5`, before this work, and `8459452` ran in turn on one machine, under the new benchmark program, so both had connected clients.
 The new build also holds every other change of the time. Runs of 10 s, in ms; a range covers three runs, or two for the old build at 20,000 hosts.
 
 | Hosts | Load | Old p50 | New p50 | Old p99 | New p99 |

@@ -57,7 +57,7 @@ broke 16 windows of `real-orders`, where 0.1.0 broke 4.
 
 ## The measured build
 
-f18a4a8, once. No run was repeated or left out. [The manual](../docs/harvest.md#on-a-few-hosts) has the main tables. Each kept-back scenario had a VM of six vCPUs and seeds 71 to 73. Beforehand
+f18a4a8, once. No run was repeated or left out. [The manual](harvest-before-rations.md#on-a-few-hosts) has the main tables. Each kept-back scenario had a VM of six vCPUs and seeds 71 to 73. Beforehand
 each but `wide` had been run once under static priority and once alone, to check that it was fair, and never under Tailbound.
 
 | `real-kept-` | Target | f18a4a8: work in each run | a6806c9 | 6a8d3c5: bad seconds; work | f18a4a8 for 600 s: bad windows of 1,000 requests |

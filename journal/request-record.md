@@ -1,5 +1,7 @@
 # One record for each request
 
+The joining of exchanges and spans that this page describes has been [replaced](one-source-for-requests.md).
+
 ## The problem
 
 Spans were the figure, and [times from the port](request-timing.md) only a side channel into the promise's state. So gunicorn showed

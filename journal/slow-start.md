@@ -71,3 +71,32 @@ a disk step against the service alone: 0.79, with no bad window.
 Three cases stay bad. Jobs that live for 3 s leave before any verdict. A quiet service's windows are long, so the three culprits that teach the host are already over 1% of
 20 minutes. And beside a quiet service, trials take longer than the gap between jobs, so most jobs wait at their first step. This has not been run on a real host,
 since our machines show [little cache interference](benchmark.md#finding-interference-that-is-real).
+
+## A slow start for every job
+
+**Not adopted.** With [the feedback loop](budget-loop.md), which started every job slowly, a run's first second was bad in 1 run of 15, against 6 without. So we tried that idea alone, in commit f38749f6.
+
+A new job got a CPU quota before its first task started: 0.4 cores for each time that the service's tail could double within its target, and at least 0.4. After each good sample the quota rose to between 1.2 and 3.5 times
+what the job had used, and it was lifted once the job no longer filled it. This cost experiments none of their credit. Disks and links kept the steps that they already had.
+
+Old and new ran in the order old, new, new, old and so on, on four vCPUs of a 32-CPU AMD EPYC VM, with six scenarios side by side (commit 6c0b319a, `tmpbench/r.sh`). A run lasted 15 s, or 10 s in the last row.
+Work is each job's total with the slow start, as a share of its total without. The harmful job comes first.
+
+| Scenario | Runs of each | Bad first seconds: old, new | Bad 1 s windows, old | New | Work |
+|---|--:|---|---|---|---|
+| `real-kept-flushes` | 5 | 0, 0 | 1, 1, 0, 1, 0 | 1, 1, 0, 0, 1 | 1.40, 0.99 |
+| SQLite beside `tar`, on the modelled disk | 5 | 0, 0 | 0, 1, 1, 1, 3 | 0, 2, 0, 2, 1 | 1.08, 0.96 |
+| `real-kept-tight` | 5 | 1, 0 | 4, 2, 3, 2, 4 | 4, 2, 5, 3, 4 | 0.99, 0.85 |
+| `real-bursts` | 5 | 0, 4 | 0, 10, 4, 0, 1 | 8, 10, 4, 2, 9 | 0.81, 0.79 |
+| `real-kept-roomy`, all harmless | 3 | 0, 0 | 0, 0, 0 | 0, 0, 0 | 0.88, 0.91, 0.91 |
+| A stream of two-core jobs of 0.8 s, and one job of 0.1 s tasks, all harmless | 3 | 0, 0 | 0, 0, 0 | 0, 0, 0 | 0.70, 0.89 |
+| All | 26 | 1, 4 | 39 | 59 | |
+
+- **There was little to win.** The old controller's first second was bad in 1 run of 26, so the earlier 6 of 15 did not repeat.
+- **It did harm in `real-bursts`,** whose target was 1.2 ms. Of the runs' first three seconds, 12 of 15 were bad, against 3. That fits the earlier finding that [a quota can be worse than no limit](budget-loop.md#which-limit-helps), but we did not trace it.
+- **Harmless jobs lost about 1.5 s each** in `real-kept-roomy`, and brief jobs 30% of their rate. In those two cases no new run reached any old one. The other differences in work are within the spread of the runs.
+
+The judge showed no gain either. With a first step of 0.1, 0.2, 0.4 and 0.8 cores it held 176, 176, 175 and 176 of the 196 tuning cases, against 177. On the kept-back cases of seeds 903 to 907 it held 443 of 490 with the steps and without.
+Seven of the controller's tests failed with it, and were not looked into.
+
+A slow start by whole CPUs, with no quota, is untried.

@@ -13,6 +13,7 @@ tests:
       - { series: 'tailbound_server_disk_free_bytes{instance="a"}', values: 9000000000+0x90 }
       - { series: 'tailbound_server_snapshot_bytes{instance="a"}', values: 1000000+0x90 }
       - { series: 'tailbound_server_certificate_expiry_seconds{instance="a"}', values: 6000000+0x90 }
+      - { series: 'tailbound_gateway_certificate_expiry_seconds{instance="g",host="shop.example"}', values: 6000000+0x90 }
       - { series: 'tailbound_hosts{instance="a"}', values: 8+0x90 }
       - { series: 'tailbound_host_conditions{instance="a",condition="stale"}', values: 0+0x90 }
       # One server's own lost feed says nothing about the hosts.
@@ -72,6 +73,7 @@ tests:
       - { series: 'tailbound_server_disk_free_bytes{instance="a"}', values: 500000000+0x90 }
       - { series: 'tailbound_server_snapshot_bytes{instance="a"}', values: 1000000+0x90 }
       - { series: 'tailbound_server_certificate_expiry_seconds{instance="a"}', values: 90000+0x90 }
+      - { series: 'tailbound_gateway_certificate_expiry_seconds{instance="g",host="shop.example"}', values: 90000+0x90 }
       - { series: 'tailbound_hosts{instance="a"}', values: 8+0x90 }
       - { series: 'tailbound_host_conditions{instance="a",condition="stale"}', values: 3+0x90 }
       - { series: 'tailbound_host_conditions{instance="a",condition="throttle_overdue"}', values: 1+0x90 }
@@ -90,6 +92,7 @@ tests:
           - { labels: '{alertname="TailboundServerDiskLow"}', value: 1 }
           - { labels: '{alertname="TailboundHistoryUnwritten"}', value: 1 }
           - { labels: '{alertname="TailboundCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="TailboundSiteCertificateExpiring"}', value: 1 }
 
   - name: no server can be scraped
     interval: 1m

@@ -137,9 +137,16 @@ groups:
           summary: "{{ $labels.instance }} cannot write its latency history."
           runbook: docs/monitoring.md#servers
       - alert: TailboundCertificateExpiring
-        expr: '{__name__=~"tailbound_.+_certificate_expiry_seconds"} - time() < 14 * 86400'
+        expr: tailbound_server_certificate_expiry_seconds - time() < 14 * 86400
         for: 1h
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has failed to renew its certificate, which ends within two weeks."
+          runbook: docs/monitoring.md#servers
+      - alert: TailboundSiteCertificateExpiring
+        expr: min by (host) (tailbound_gateway_certificate_expiry_seconds) - time() < 14 * 86400
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate that the gateways serve for {{ $labels.host }} ends within two weeks."
           runbook: docs/monitoring.md#servers

@@ -1,5 +1,7 @@
 # CL5-3: after a pause of the agent, traced requests are miscounted at a coverage of 1
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model tester.
@@ -19,3 +21,7 @@ Open. None was tried.
 ## Test
 
 `tests/known-bugs`, expected to fail. CI leaves it out: it takes over a minute and needs OpenTelemetry's Node.js packages.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed. Spans no longer fill the seconds that the port missed, and those are not covered. Tests: those of [K8](K8.md) and [CL5-6](CL5-6.md). The script passes.

@@ -14,8 +14,8 @@ By reading: over a quarter of the hosts fell silent, so the two are `Absence::Un
 
 ## Fix
 
-Open. None was tried.
+A lost host's replica that was withdrawn stays so, unless the list would be empty. See [readiness](../readiness.md).
 
 ## Test
 
-`tests/known-bugs`, expected to fail. CI leaves it out as slow.
+`silence::lost_hosts_that_a_job_has_done_without_are_listed_again_only_if_nothing_else_is`. The tester's script passed before it was removed.

@@ -1,5 +1,7 @@
 # CL5-5: after an agent's restart, spans that a task's other workers drop are missing at a coverage of 1
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model tester.
@@ -19,3 +21,7 @@ Open. None was tried.
 ## Test
 
 `tests/known-bugs`, expected to fail. CI leaves it out: it takes two minutes and needs OpenTelemetry's Node.js packages.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed. After an absence, spans vouch for nothing until as long again has passed, between 10 and 144 s, whichever exporter has been heard. The absence is the age of the file `learned`. Test: `an_adopted_task_is_not_covered_until_each_of_its_exporters_has_surely_tried_again` in the coverage crate. The script passes.

@@ -1,5 +1,7 @@
 # CL5-6: a pause of the agent loses a traced service's untraced requests at a coverage of 1
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model tester.
@@ -19,3 +21,7 @@ Open. None was tried.
 ## Test
 
 `tests/known-bugs`, expected to fail. CI leaves it out as slow.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed. An exporter never vouches for a gap at the port. Test: `spans_do_not_vouch_for_a_gap_of_the_ports` in the coverage crate. The script passes.

@@ -34,9 +34,11 @@ and spans are reported as rejected and stay in it. A retry of spans that an earl
 **Cost.** A file is made, renamed and deleted for each export, and its answer waits for the first two. On a full or stalled disk it waits for the collector: up to 100 ms for spans, and 5 s for the rest.
 After a crash an export may arrive twice.
 
-**Left.** The files are not synced, so a power cut can lose those that the kernel had not written. A sync would put the disk's time into every export.
-`tests/known-bugs` shows the loss, with a cut 2 s after the answer.
+## A power cut
 
-**Tried, and not kept.** The file was synced before its rename, and its folder after. The script passed 3 of 3 runs, and the crate's tests passed. But only four files are written at once, and
-spans wait only 100 ms, so with a slow disk and a slow collector spans would be reported as rejected. Neither that nor the effect of two syncs per export on services that sync was measured.
-The trial also did not sync the parent of a newly made folder.
+The files were not synced, so a cut lost all 60 of 60 acknowledged exports in a test.
+
+**Fix.** Checksummed, append-only segments with one shared sync: see [the decision](../durable-telemetry.md), which has its cost. A retry of spans whose first copy had not become safe
+was acknowledged as a duplicate, and now waits like the first.
+
+**Tests.** `power_cut::telemetry_that_was_acknowledged_reaches_the_collector_after_a_power_cut`, seen to fail on 273a428, and `a_spool_of_release_273a428_is_delivered`.

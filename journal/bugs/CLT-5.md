@@ -1,5 +1,7 @@
 # CLT-5: `https://` at a plain port fails the service
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model tester.
@@ -19,3 +21,7 @@ None. Excusing the hello once the task had served any other request was tried, a
 ## Test
 
 `tests/known-bugs`, expected to fail.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+The packets are the same whichever side is wrong, so such a hello is unknown: the service is not `broken`, and one that has lost its certificate is not `kept`. Test: `tls::a_hello_that_is_answered_in_plain_text_is_neither_good_nor_the_services_failure` in `crates/core/requests/tests/records/`.

@@ -1,5 +1,7 @@
 # CLT-7: a backlog was taken for long polls
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model tester.
@@ -19,3 +21,7 @@ A missing span is no vote against a path whose latest requests had spans. What i
 ## Test
 
 `join::a_backlog_whose_spans_are_held_up_with_it_is_not_taken_for_long_polls`. It was seen to fail without the fix, and the tester's script passes.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed. Nothing is taken for a long poll. The test is that of [CL5-1](CL5-1.md), and the script passes.

@@ -1,5 +1,7 @@
 # CON-10: requests that a NAT rule redirects to a task were unseen, at a coverage of 1
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 **Found by** a model tester.
 
 **How it showed.** Port 80 was redirected to the task. 600 of 660 requests failed, and Tailbound had 0 of 60, `holding` and `kept`.
@@ -17,3 +19,7 @@ Comparing the listener's sockets with the tap's connections was weighed, and wou
 **What is left.** Lasting connections may have had more than one request before their port was found. An agent without `CAP_NET_ADMIN` finds nothing, and nor does one where
 BPF or IPVS translates, or in a conntrack zone.
 The script in `tests/known-bugs` uses a zone: 50 requests failed, and Tailbound had none at a coverage of 1. BPF and IPVS were not tried.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed. The kernel announces each closed socket, and the open ones are listed every 2 s. One that has had data which the tap did not see counts as an unknown request for each packet. Test: `requests_that_reach_a_task_past_the_tap_are_unknown` in `crates/tailbound/tests/peers/tap.rs`. Without `CAP_NET_ADMIN` there are no announcements, so brief connections are found only by their spans.

@@ -1,5 +1,7 @@
 # CON-4: with `spans.include`, hung requests of the promised route vanished
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 **Found by** a model tester.
 
 **How it showed.** 60 of 600 requests hung until their clients left. Tailbound had 0 of 540, `holding` and `kept`.
@@ -27,3 +29,7 @@ Doing so under every `include` was rejected: a service that includes by path and
 
 **Left.** Where operations share a path, as in GraphQL, a hung request is treated like most others there, so an included one can be dropped. `tests/known-bugs` shows that.
 So is one that hangs before the agent has seen any included span.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed. The port applies the filter by path or route alone, so a hung request is judged like any other. Spans that the filter counts and the port does not are unknown, and `status` names the pattern. Test: `meter::spans_of_requests_that_the_port_does_not_count_are_unknown_and_can_trigger_the_floor` in `crates/core/requests/tests/records/`.

@@ -12,4 +12,4 @@
 
 **Cost.** While any server's disk is short, each busy host syncs a small write a second, as it does while a server is away.
 
-**Left.** If an agent crashes in the first 15 s of a shortage on every server, its seconds since then are only in their memory.
+**Left.** If an agent crashes in the first 15 s of a shortage on every server, its seconds since then are only in their memory. No server shows those, except as provisional: see [K3](K3.md).

@@ -46,5 +46,8 @@ format 3. Nothing on the path of a write.
 **Left.** A fork that changed its own membership more often than the real cluster, and then restarted, is not recognised. It still mixes
 with nobody, and `doctor` fails for it.
 
+**Closed for clusters with a count.** The proof above assumes that a founder's early disk equals that of a true cluster of one. `--servers N` makes them differ
+([the decision](../server-count.md)). All else here still applies to clusters without a count, or with a count of one.
+
 **Guessed wrongly.** The first design compared memberships alone. That misses a fork that has taken a joiner, and wrongly condemns an
 emptied founder while it replays its own early log. In the first build a joiner adopted the id of a server that was about to change it.

@@ -14,4 +14,6 @@ reach, the copy serves, as a moved server must. It keeps asking for as long as t
 
 **Cost.** A start at a new address takes up to 2 s longer if the old address drops packets.
 
-**Left.** A copy cannot be told from a move if the original is down or out of reach until one of the two restarts.
+A cluster that is [meant to have several servers](../server-count.md) never has an only server that serves, so no copy of it does.
+
+**Left.** In a true cluster of one, a copy cannot be told from a move if the original is down or out of reach until one of the two restarts.

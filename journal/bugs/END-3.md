@@ -13,6 +13,7 @@
 
 **Cost.** After a reboot, one more second of each job that the host ran has less than full coverage.
 
-**Left.** A server that hears a new agent's later seconds before its first expects the old tasks in the wrong second.
+**The remainder.** A server that heard a new agent's later seconds before its first expected the old tasks in the wrong second. It now does so when the first delta comes:
+`owing::an_old_agents_task_is_missed_in_the_next_ones_first_second_whenever_that_arrives`.
 
 **Guessed wrongly.** The server's half alone was thought enough. The tester's script still failed, through the replica's new process.

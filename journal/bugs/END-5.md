@@ -14,8 +14,15 @@ By reading: a server takes its peers' delayed beacons at their word, and they ou
 
 ## Fix
 
-Not tried.
+A beacon shows only that a clock is at least so far on. A server now steps back only once its peers have echoed one of its own beacons, which bounds the delay. It asks for that only while in doubt.
+
+Judging by its own clock was rejected: a server whose clock leaps ahead would follow it until the echoes came. So it holds its last time, as a host does. Asking peers at their feed ports would
+have needed a second path in the simulator, and ports that a firewall may close.
 
 ## Test
 
-None. A script that delayed the links to the relay by 0.5 s each way did not show it.
+`times::servers_that_start_or_pause_behind_a_slow_link_keep_the_true_time`, with a delay of 2 s. The other tests there check that a wrong clock is still outvoted.
+
+## Cost
+
+A server that starts with a fast clock keeps it for one more round trip through a relay, about 0.2 s. One that is fast by less than its links' delay keeps that error.

@@ -1,5 +1,7 @@
 # FIG-26: a request that passed two ports of one task counted twice
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model tester.
@@ -32,3 +34,7 @@ A connection that has closed before its packets are read, within about 60 ms, ha
 A BPF program on committed work's cgroup could record who opened each connection, which would be exact. It was not built: it would run for every promised task's packets, and needs root and cgroup v2.
 If both hops have SERVER spans, the second counts by its span.
 A script in `tests/known-bugs` shows the first.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed. A connection whose socket is gone before the kernel can be asked is unknown, and is not counted. Test: `a_request_that_a_task_passes_on_over_a_brief_connection_counts_once` in `crates/tailbound/tests/peers/watching.rs`. A second hop's own span no longer counts either, and is unknown.

@@ -1,5 +1,7 @@
 # FIG-6: under a sampler, late requests were dropped as long polls
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model tester.
@@ -28,3 +30,7 @@ A sampled service's long polls count as late until their paths are excluded.
 ## What is left
 
 A sampler in code that drops only the slow requests, and writes no threshold, cannot be told from long polls.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed, with its limit. The port's count does not depend on any sampler. The test is that of [CL5-1](CL5-1.md).

@@ -14,4 +14,5 @@ between them. Then it saw no jump, and answered by what it had heard before the 
 
 **Cost.** None beyond REJ-2's.
 
-**Left.** In the other two runs the server did ask, but was so starved that no peer's answer came within 0.4 s. It then goes by what it knew, until it hears the host or a later question is answered.
+**Later.** In the other two runs the server did ask, but was so starved that no peer's answer came within 0.4 s, and it went by what it knew. It now asks until most servers have answered, or until it has itself
+listened for as long as a working host can be silent, 2.2 s. `a_server_whose_peers_are_slow_to_answer_does_not_go_by_what_it_knew` covers it.

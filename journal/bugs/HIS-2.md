@@ -14,12 +14,17 @@ script pass. `a_slow_server_counts_a_new_agents_seconds_if_that_has_learned_flee
 
 **Cost.** Deltas that are on their way when fleet time steps back stay under their wrong dates, like those before them. A bundle has one more number.
 
-**Left.** Such cells of a host that had heard no server since it booted are still dropped, since its clock may be the wrong one. Seconds around the slow time keep a
-low coverage, though their counts are whole.
+**The remainder.** Such cells of a host that had heard no server since it booted were still dropped, since its clock might be the wrong one.
 
 A reboot did not show it: the agent starts no task until it hears a server, so it has no requests to lose. An upgrade does. An agent that took over from one of c88506b
-while no server was up had no fleet time, and a server that then started 70 s slow kept 0 of its 50 requests. The script in `tests/known-bugs` deletes the agent's record of that time instead, to need no old program.
+while no server was up had no fleet time, and a server that then started 70 s slow kept 0 of its 50 requests.
 
 **Tried, and not kept.** The server counted cells up to an hour ahead, whoever dated them. The script passed 3 of 3 runs, but
 `a_slow_server_counts_a_new_agents_seconds_if_that_has_learned_fleet_time` failed: 1,000 requests of a host that had no fleet time were counted in the future. The server cannot tell which
-of the two clocks is wrong, so this trades a loss for a wrong answer. Having the agent date such deltas anew once it learns fleet time was not tried.
+of the two clocks is wrong, so this trades a loss for a wrong answer.
+
+**Fix.** A host sends no delta until it knows fleet time, and then moves those that its own clock had dated. It does the same for those that an earlier agent left, by its own clock's present error.
+A server refuses a bundle with seconds that it would not count, and gives no receipt. The tests are `times::what_a_host_measured_before_it_knew_fleet_time_is_counted_in_its_true_second` and
+`times::a_server_gives_no_receipt_for_requests_that_it_does_not_count`.
+
+**Left.** If such an earlier agent's wall clock was set before the next one heard a server, its seconds keep that error. They are never dated in the future, and none is lost.

@@ -16,5 +16,8 @@ The tester's script, with and without an emptied server, now passes.
 
 **Cost.** If those hosts never return, what only the joining server had stays on it alone. The others' coverage shows it.
 
-**Left.** A host's jobs are taken from its last word, so a task that ended before that is overlooked. A server that starts empty may still
-copy the joined history.
+**The remainder.** A host's jobs were taken from its last word, so a task that had ended was overlooked. A roster now remembers its jobs for a day.
+In such a join, a cell that differs between the two sides expects the tasks of both, so its coverage is below 1 on every server that copies it, until a whole history replaces it.
+The test is `owing::a_join_claims_no_deltas_whose_requests_it_lost_although_their_tasks_have_ended`.
+
+**Left.** If every server that could still count the resends is lost, the joined cells stay partial. Two merged sketches cannot be taken apart.

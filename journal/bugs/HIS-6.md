@@ -13,6 +13,7 @@ tester's script passes.
 
 **Cost.** None.
 
-**Left.** Such a clock still costs the older minutes and seconds. Their hours remain.
+**The remainder.** Such a clock still cost the older minutes and seconds. Those now age only while the history is recorded, so neither a leap nor an outage counts.
+The test is `clocks::a_clock_that_was_days_ahead_erases_no_older_minute_or_second`. Two tests had let weeks pass by leaps, and now check expiry by running for two days, and by size.
 
 **What went wrong on the way.** Keeping two days' worth of minutes by number would have outlasted their hours in a history with many gaps.

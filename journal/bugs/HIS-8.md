@@ -12,4 +12,5 @@
 
 **Cost.** A new server that reaches no peer's feed port is never `up`.
 
-**Left.** Two new servers that reach only each other take each other's word.
+**The remainder.** Two new servers that reached only each other took each other's word. They now do so only if every member has answered:
+`sockets::servers_that_began_empty_take_each_others_word_only_if_no_other_is_silent`. So that a dead member cannot block them for ever, one that is down may be removed while they copy.

@@ -14,5 +14,8 @@ keeper's file. The tester's case passes.
 
 **Cost.** The keeper reads one more file at each launch.
 
-**Left.** The task runs on until an agent is back. If the agent and the keeper are both away from the limit until the exit, nobody saw it overrun, and
-its exit code stands.
+**The remainder.** With the agent and the keeper both paused from the limit until the exit, nobody saw the overrun, and the exit code stood. The kernel keeps no time of an exit, but an epoll lists its events in the order
+in which they came. The keeper now has one for each task with a `timeout`, on the process and on a timer. `stalls::a_timeout_fails_the_task_that_outlived_it_while_the_keeper_was_paused_too_and_no_other` was seen to fail on 273a428.
+An alarm in the task itself was ruled out, since programs use that signal.
+
+**Left.** The task runs on until an agent is back. If the keeper is dead, and its reaper is paused from the limit until the exit, the exit code still stands.

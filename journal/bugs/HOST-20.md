@@ -14,5 +14,9 @@ passes.
 
 **Cost.** None.
 
-**Left.** With the agent and the keeper both dead, a task can still take the port. It is then sent its neighbours' spans and tokens until they
-restart.
+## With the keeper dead too
+
+A task could still take the port, and was then sent its neighbours' spans and tokens. An agent that may bind below 1024 now takes its port there, so the
+kernel refuses every task. The test is `hindrances::no_task_of_a_root_agent_can_take_the_port_for_spans_once_agent_and_keeper_are_dead`.
+
+**Left.** An upgraded agent keeps its old port until it starts with no task to adopt. Without root, tasks are the agent's own user and can read each other's tokens anyway.

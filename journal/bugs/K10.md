@@ -1,5 +1,7 @@
 # K10: gRPC over TLS was `holding` while it shed calls before their spans
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model, while measuring. A model tester wrote its script.
@@ -31,3 +33,7 @@ At first all calls that overlapped on a connection shared a round. Now only thos
 Closer writes may be one call's headers and message, and one record may hold any number of calls, so nothing at the port gives their number. A busy connection can still hide shedding, as the script in
 `tests/known-bugs` shows. So can a host that may not read packets. Never saying `holding` in those cases would
 have taken that state from every such service, healthy or not.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+One TLS record may hold any number of calls, so the port cannot count them. Spans count there, and the promise is neither `holding` nor `kept` unless its job says `measure = "spans"`, which promises the handler's time alone. Test: `meter::spans_count_where_the_port_is_blind_and_vouch_only_for_a_promise_of_the_handlers_time` in `crates/core/requests/tests/records/`.

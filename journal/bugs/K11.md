@@ -14,12 +14,15 @@ The status is encrypted. The two versions differ in nothing that the host can se
 
 ## Fix
 
-None. A sound version changes the length of its replies just as often, so failing a deploy on that would block ordinary ones. Refusing every deploy of such a service would too.
-Its promise is `unmeasured`, its requests are `unread`, and its report is never `kept`.
+The host still cannot read the answers, so the default fails closed. A promised version needs an answer that was seen to succeed: by an `http`, `https` or `grpc` check, at its port, or by a span. `allow_unverified` waives that.
 
-Three places still spoke well of such a version. `status` and `capacity` called a rate proven, and no longer do while errors may be hidden. `apply --wait` said only "rolled out", and now adds that it is not known to be healthy.
+Judging by the length of replies was rejected, since sound versions change it just as often. So was judging by the doubt `Unread` alone: a few requests of one odd client raise it at a service that is otherwise read.
+The host therefore says which tasks have had no success at all. A stop-first job is refused at once, because its rollout would stop an old replica before it could tell.
 
 ## Test
 
-`capacity::no_rate_is_called_proven_on_answers_that_cannot_be_read`, seen to fail without the change, and `ports::a_promise_whose_answers_cannot_be_read_is_neither_holding_nor_kept`.
-`tests/known-bugs` keeps its script.
+`checks::a_version_that_fails_inside_tls_does_not_replace_one_that_works` with real servers, and `unverified.rs` in the planner. The tester's script passed before it was removed.
+
+## What is left
+
+A check proves only its own path. A service whose answers can be read, and whose clients keep to the old replicas, still rolls out on readiness alone.

@@ -14,3 +14,5 @@ blocked ([PRO-8](PRO-8.md)).
 **A second look** ran the case, which `tests/known-bugs` now has: after 20 s at 20 requests a second, a worker that serves under 50 was promised 300. After one overload the same promise was refused.
 The profile holds rates, CPU and a few quantiles, and a single thread with a long tail fits a queue as well as an event loop whose dependency varies. Telling them apart needs each request's time by how many were in progress when it came,
 which no host measures. A promise is not called `holding` beyond the rate that is proven.
+
+**Wording.** `capacity` and the dashboard say "can promise" only of the proven rate, and call the model's range an estimate.

@@ -11,7 +11,7 @@ A cap on all CPU also left no share for a newcomer, which so came on top of it. 
 **Result.** The judge holds 177 of its 196 tuning cases. Only its seeds 0 and 1 were looked at during the work, and the judge was not changed. Of 392 kept-back cases of four other seeds, it holds 359, against 305.
 
 **Not shown.** The real scenarios that broke were not run for long enough to judge, nor on three seeds. `cache`, `dependency` and `real-kept-roomy` kept 0.96, 0.99 and 1.00 of their harvest,
-in one short run each of a build from before the last two small changes. [The manual](../../docs/harvest.md#with-the-curb) has the figures.
+in one short run each of a build from before the last two small changes. [The manual](../harvest-before-rations.md#with-the-curb) has the figures.
 
 **Still broken,** in 33 of those 392: mostly services with much trouble of their own, which hides the harm, and quiet ones, for which the first bad window is one too many.
 

@@ -25,11 +25,19 @@ Readers share them, and each is followed by a rest three times as long, up to 0.
 **Not chosen.** Having every host write every delta would put a write each second beside services that sync, and a power cut would still take it.
 
 **Left.**
-- A server whose disk is full, or takes over 1 s, answers without it. So do `/v1/incidents` and the recent figures in `status`. An agent keeps such seconds itself only once
-  they have gone unwritten for 15 s. In `tests/known-bugs`, 154 shown requests fell to 0 when both were killed within that time. After 20 s of a full disk, 811 fell to 772.
 - If over 64 MiB of bundles come during one copy, the rest are missing until their hosts resend them.
 - Spans that an agent accepted in its last 3 s are still lost if it crashes. No server has shown those.
 
+## A full or stalled disk
+
+A server whose disk was full, or took over 1 s, still answered. 154 shown requests fell to 0 when it and the agent were killed.
+
 **Tried, and failed.** The agent kept every delta that some server had not written, without waiting 15 s. The script still failed in 2 of 3 runs (169 fell to 129, and 170 to 129).
-A server shows a delta at once, and the agent writes none until it is 1.2 s old, so this only narrows the loss. It also has healthy hosts write, which
-`an_agent_that_stops_keeps_what_servers_have_counted_and_not_yet_written` forbids. Closing it needs a host that writes before it sends, or a server that withholds what it cannot write. Neither was tried.
+A server shows a delta at once, and the agent writes none until it is 1.2 s old, so this only narrows the loss.
+
+**Fix.** The server withholds what it cannot write: `/latency`, `report` and `/incidents` answer 503, and it gives a peer no such windows. Leaving the unwritten seconds out would have made
+counts fall, where part of a second had been shown. A client may ask for provisional figures. This also closes [COR-4](COR-4.md).
+
+**Test.** `shown_history::a_server_whose_disk_is_full_shows_nothing_that_a_power_cut_takes_back`, on an ext4 that is shut down unflushed.
+
+**Cost.** A cluster whose every server is short of disk answers only for older periods, or provisionally.

@@ -15,5 +15,13 @@ At the upgrade every job keeps its id. Of two that already share one, a job with
 
 **Cost.** One entry in the ledger for each job, and a SHA-256 when a job is made and when it expires.
 
-**Left.** Two jobs of c88506b that share a user and both have volumes go on sharing it, since their files must keep their owner.
-A user is free again ten minutes after its job ends, so a later job with that id owns what the first left outside its folders.
+## After a job ends
+
+Its user is free again ten minutes later, so a job with a name chosen to collide owns what it left in `/tmp`. This is not fixed.
+
+Holding the users of the last 100,000 ended names was built (e36e7cc8) and taken out again. It raised what each ended job costs to 663 bytes of memory and 374 of disk,
+and `ledger/tests/kept.rs` allows 600 and 335. The records of ended jobs already have the names, so an index by user that is rebuilt on loading, and never stored, should
+fit. A new user for every job would need no memory, but a job that runs again could then not open its own files.
+
+**Left.** Two jobs of c88506b that share a user and both have volumes go on sharing it. Changing the owner of a volume's files needs its replica stopped and root walking a
+tree that the other job can change meanwhile. That is possible, and was not built.

@@ -15,11 +15,24 @@ At the upgrade the labels that hosts have count as given, since the old ledger d
 
 **Cost.** One more write when a labelled host enrols. A host that enrolled after a restored backup must enrol again before such a job is placed on it.
 
-**Left.** A relay still sees the secrets that pass through it, and can pose as an enrolled host. Closing that needs introductions that
-hosts sign, and secrets that are encrypted for one host's key. That is a new design, and was not built:
+## A relay saw every secret
 
-- The ledger has only a digest of a host's key, and that key signs. Each host would need a second one, so an enrolled host must enrol again or hand it over through a relay that could swap it.
-- A host's assignment is built once and sent as differences. Encrypted values must then be the same each time and on each server, or every assignment would change.
-- A relay also carries tasks' logs, so it would still see whatever a task prints of a secret in a form that is not masked.
+**Cause.** Assignments were signed for each start of each host, but not encrypted. Log queries and their answers were neither.
 
-Signing introductions alone would gain nothing: a relay that cannot pose as a host can still read what it passes to the real one. `tests/known-bugs` has the case.
+**Fix.** `hierarchy/src/seal/`. Each start of an agent signs a new X25519 key with its certificate's, and servers encrypt for it with HPKE at the point where they already
+signed, after differences are computed. So nobody enrols again, and the ledger is unchanged. A log query is sealed too, and brings a key for its answer. A server that lacks a
+host's key sends a request for it in place of the message, which is repeated as after any loss.
+
+| Considered | Why not |
+|---|---|
+| The key in `Hello`, and so in the ledger | A certificate and a signature in every host's record, and log queries would wait for a commit |
+| Also comparing the certificate's key with the enrolled digest | Giving a name away already revokes the old certificate. The two differ only after a restore, and then the digest is the stale one: it would shut the true host out |
+| One HPKE context for each connection | Messages are lost and servers change, so each must open alone |
+
+**Tests.** `relays::a_relays_whole_traffic_holds_no_secret_variable_or_output` taps both sides of a real relay, inside TLS. `seal`'s own test offers keys signed by a
+relay, another host, another cluster and a revoked certificate.
+
+**Cost.** One key exchange for each server and each start of a host, and one for each log answer. The first version made one for every message, on the link that also carries beacons.
+On 4,000 simulated hosts, 60,000 replicas then took 8.5, 16.7 and 16.8 s to start, against 2.3 to 2.7 s at 273a428, and one run refused 8 writes. With one key for each start they take 2.3 to 2.5 s.
+
+**Left.** A relay can still forge a host's reports and measurements.

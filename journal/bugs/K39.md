@@ -21,7 +21,8 @@ backup's were all revoked since; a rescue token then makes one.
 **Left.**
 - A removed server's folder still holds the authority's key, with which a thief can make certificates and so get back in. Only replacing the authority
   cures that, and doing so at each removal would be an outage.
-- After a restore into an empty folder, a revoked token works until the first relay connects. Until then the server is bit for bit one whose token was never revoked, so it can only refuse all of the
-  backup's tokens or none. Refusing all would lock out an operator whose relays are lost too, and who needs a token to add one; the released manual says that they work. `--new-authority` voids them. `tests/known-bugs` has the case.
 - A server with no quorum learns a revocation from any relay that knows it. One that hears only the revoked relay still vouches for it. If it refused, every loss of quorum would have hosts drop
   their relays after two minutes. This was reasoned, not tried.
+
+**Later.** After a restore into an empty folder, a revoked token still worked until a relay connected. A restore now [suspends the backup's tokens](../verified-copies.md) and writes
+a new admin token. The test is `no_token_of_a_backup_works_until_the_last_relay_has_said_what_was_revoked`.

@@ -29,4 +29,8 @@ Tasks are then the agent's own user, and can read its keys. This stays, because 
   files, scheduled commands and session bus. That is a container, which already needs root.
 - **Subordinate user ids** were not tried. They need a set-user-id helper and a range that root has granted, and tasks would lose the user's own files, which they have today.
 
+So the default is safe instead: a job with secrets is not placed on such a host, unless its join token had the label `secrets=without-root`. A task that had read the key
+could introduce the host as one with root, so the ledger holds the key to be exposed until the host enrols with a new one. The test is
+`separation::a_host_whose_tasks_could_read_its_key_gets_secrets_only_if_its_join_token_allows`. A relay that forges the host's first introduction can still hide the gap.
+
 An agent without root names the gap in `tailbound hosts`, and the package runs it as root.

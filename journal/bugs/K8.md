@@ -1,5 +1,7 @@
 # K8: a request can count twice, or not at all, across an agent's restart
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model, while measuring.
@@ -26,3 +28,7 @@ Requests that came in after one that is still open count twice if their spans ou
 A script in `tests/known-bugs` shows the first. The cure is to hand over each open request's arrival, and to pair spans with those.
 
 For a crash on a stalled disk, an agent could hold its windows back until the moment is on disk, but that disk would then silence a healthy host.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed. Spans never count for a task whose port does, so nothing is handed over, and the requests of an absence are uncounted at a lower coverage. Tests: `meter::spans_neither_fill_an_agents_absence_nor_count_again_after_it` in `crates/core/requests/tests/records/`, and `a_request_that_a_stopping_agent_counted_is_not_counted_again_by_its_span` on a cluster.

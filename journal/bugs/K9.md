@@ -1,5 +1,7 @@
 # K9: waits before the kernel takes a packet are not seen
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model, in a benchmark. A model tester found a trigger.
@@ -36,3 +38,7 @@ One read of `/proc` for each CPU in each tick, a list of the kernel's threads ev
 
 A quarter of those late requests still count as good, probably as their connections were used only during waits and so have no prompt packet to compare with. All do if the client sends no timestamps, which the script in
 `tests/known-bugs` now shows. The threads' waits alone cannot stand in, since those threads also wait for work other than packets.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+The wait cannot be timed: a packet has no stamp before the kernel takes it, and a client need not send timestamps. So the receiving threads' wait in each tick is added to the greatest duration of every request from another machine in that tick. In the script, 4,988 of 5,000 are unknown where the client had 2,573 late. Test: `meter::a_request_from_another_machine_is_not_good_if_the_hosts_wait_to_receive_could_make_it_late` in `crates/core/requests/tests/records/`. A container that hides the kernel's threads still sees no wait.

@@ -12,4 +12,5 @@
 
 **Cost.** After an outage, each checkpoint's header holds one more list of the hosts' jobs.
 
-**Left.** Only the last gap has such a list.
+**The remainder.** Only the last gap had such a list. Each has one now, cut down at the next gap to the hosts that still owe its seconds.
+The test is `owing::a_task_that_a_host_began_in_an_outage_is_missed_in_all_of_it_even_after_another_outage`.

@@ -7,10 +7,9 @@
 **Cause.** A new leader counted from the start of its term, whatever it had heard as a follower.
 
 **Tried, and undone.** A follower noted since when each host had been silent by its own fault, and as leader counted from then. The replica was replaced after 18 s.
-But a follower can come to that verdict with no peer's answer, and then gave up a healthy host: [RRE-1](RRE-1.md). That is worse than the delay, so the bug is open.
+But a follower can come to that verdict with no peer's answer, and then gave up a healthy host: [RRE-1](RRE-1.md). That is worse than the delay.
 
-**What may work.** The same, counting only while a majority keeps answering about that host. A server that has just started would still count from then.
-Or the leader logs since when it has missed a host, so that only leaders' hearing counts. That note must be void after an outage, a restore or a time in which no host was heard.
-Neither was built: a forgotten case gives up a healthy host.
+**Fix.** The leader logs since when it has missed a host, so only leaders' hearing counts. A new leader counts from then if it too finds the silence the host's own.
+An outage, or a time in which no host was heard, voids the note. See [the reconciler](../reconciler.md).
 
-**Test.** `tests/known-bugs` keeps its script.
+**Tests.** `recovery::new_leaders_do_not_restart_a_dead_hosts_wait_unless_they_may_be_deaf_themselves`, `a_time_in_which_no_host_was_heard_voids_the_wait_that_was_logged`, and the simulator's recovery scenario.

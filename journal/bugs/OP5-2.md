@@ -10,4 +10,4 @@
 
 **Test.** `restores::nor_while_it_stops_one_that_was_given_up_in_its_silence`, seen to fail without the fix.
 
-**Left.** The host counts as back when it is heard, and tells of the task only once it has its assignment. A wait that looks in between can still return.
+**Later.** A wait could still return between the host's being heard and its telling of the task. A host is now drained only once it has answered a roll call. See [readiness](../readiness.md). `readiness::a_host_whose_task_was_given_up_is_drained_only_once_it_has_counted_no_stray` covers it.

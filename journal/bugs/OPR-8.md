@@ -14,6 +14,9 @@ presumed, the seconds that it owes after that one are revised to match.
 
 **Cost.** One more entry for each idle host and outage, kept for a day.
 
-**Not chosen.** Asking the ledger at the start would race with the first deltas, and the ledger may not have been replayed by then.
+**The remainder.** A revision reached only an hour ahead, and nothing showed a replica none of whose seconds was ever delivered. A second gap now covers what lies beyond the hour.
+For a minute after an outage, a server also adds the ledger's tasks to the seconds that their hosts still owe, from each task's start on. That cannot race with deltas, since a delivered second is no longer owed.
+The tests are `owing::a_task_that_only_the_ledger_knew_before_an_outage_is_missed_in_it` and the one after it.
 
-**Left.** A revision reaches an hour ahead. If none of the replica's seconds from before the hole is ever delivered, nothing shows that it ran.
+**Left.** A replica that starts during an outage, and all of whose seconds of it are lost with its agent, leaves no record that it ran then. Its seconds cannot be told from those of an idle host, which sends none.
+Counting every such host as missing would lower every service's coverage for good after each outage.

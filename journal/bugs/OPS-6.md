@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** A task that pulls an image or waits for memory just after a restore reports nothing until it is launched.
+**Later.** A task that pulled an image or waited for memory just after a restore still reported nothing. It now reports `Starting`: `restored_servers_hear_that_a_replica_whose_launch_is_under_way_has_no_process`.

@@ -13,6 +13,6 @@ initialised still takes any backup. With `--new-authority` the restore goes ahea
 
 **Cost.** A folder that was restored or rehearsed in refuses an earlier backup of another cluster, and says to use an empty folder. Such a folder reads each backup twice.
 
-**Left.** An empty folder cannot know that an authority was replaced. The manual says to save a new backup.
+**Left.** An empty folder cannot know that an authority was replaced. It now refuses a restore that has neither `--keep-authority` nor `--new-authority`.
 
 **OPT-3,** by the same tester: the manual's restore command does not read the server's settings, so in an empty folder it took the machine's name and not `TAILBOUND_NAME`. The manual now says to give `--name`.

@@ -12,4 +12,5 @@
 
 **Cost.** If a moved replica is not running at the upgrade, its old folder stays `removing` until its next start, even if it has run on the copy before.
 
-**Left.** The copy of such a move is not compared with its source, so the replica starts on half a copy as it would have under c88506b.
+**Replaced.** At the upgrade, every unfinished move is now [verified by checksum](../verified-copies.md), and no earlier spare counts as unused. The tests are
+`a_move_from_before_the_upgrade_is_verified_and_unused_leaves_its_source` and `a_move_that_format_3_did_not_finish_is_verified_and_its_source_is_kept`.

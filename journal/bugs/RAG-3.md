@@ -26,6 +26,7 @@ Comparing the noted count would not do: a file that is put back leaves it as it 
 
 Such a start waits for all that is unwritten on the volume's disk. With 5,000 files or more, every start does.
 
-## Left
+## Replaced
 
-Files that are put in before the agent has seen the last process end, as while the agent is down, pass for that process's own.
+Files that were put in while the agent was down passed for the process's own. The change times are gone, and [every launch syncs](../verified-copies.md).
+The test is `power_cut::a_file_that_was_put_into_a_volume_while_its_agent_was_down_outlasts_a_power_cut`.

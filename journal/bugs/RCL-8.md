@@ -1,5 +1,7 @@
 # RCL-8: a gRPC stream that is reset after its first message counts as good
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 ## Found by
 
 A model tester.
@@ -19,3 +21,7 @@ That branch is deleted, so a service's reset before the status fails the call. A
 ## Test
 
 `http2::a_reset_soon_after_a_streams_first_message_fails_it_unless_a_status_came_first`. It was seen to fail without the fix, and the tester's script passes.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed. A stream is followed to its end, and an error, a reset or a close by the service adds a failure. Test: `http2::a_reset_after_a_streams_first_message_fails_it_unless_a_status_came_first` in `crates/core/requests/tests/records/`.

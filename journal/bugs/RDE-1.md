@@ -12,3 +12,5 @@ And a copy from before the stop passed, since a file had shrunk (RDE-5).
 **Test.** `volume_orders::a_copy_that_differs_from_its_source_needs_an_operators_word_whatever_its_notes_say`, which fails on the earlier program. The tester's three cases pass.
 
 **Cost and limits.** A copy that took the files off its source needs that word too. Contents are not compared: a stale copy with the same number of files and bytes passes.
+
+**Replaced** by [checksums](../verified-copies.md), which close that limit. The operator's word is now `volume move --unverified`.

@@ -11,3 +11,5 @@
 **Test.** A fourth case in `volume_orders::a_copy_that_differs_from_its_source_needs_an_operators_word_whatever_its_notes_say`, which failed without the fix.
 
 **Cost and limits.** A move needs the operator's word if the source's note was deleted or could not be written. A folder from c88506b has no notes, so an exact half of one still passes.
+
+**Replaced** by [checksums](../verified-copies.md), which close that limit. The operator's word is now `volume move --unverified`.

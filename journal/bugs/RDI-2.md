@@ -12,10 +12,12 @@ For 7 to 85 ms, if it is the job's only replica, or if the only server restarted
 
 By reading: a job's last replica is always spared, and a new server has no absence of a lost host to prolong.
 
+It also showed with three replicas, because a set of withdrawn tasks was joined to a later ledger.
+
 ## Fix
 
-Not tried.
+The entry that registers the new agent takes the replica's readiness back, and each answer is worked out from one ledger. See [readiness](../readiness.md).
 
 ## Test
 
-`tests/known-bugs`, expected to fail. It also showed with three replicas and no restart of the server, in two runs of two. The cause above does not explain that.
+`returns::a_lost_host_that_has_rebooted_has_its_dead_replica_neither_ready_nor_listed`, and `silence::a_lost_host_that_reboots_has_its_dead_replica_listed_at_no_step_of_its_return` in the planner.

@@ -6,11 +6,6 @@
 
 **Cause.** An agent says nothing of a task until it runs, and the ledger kept what the earlier agent had said.
 
-**Fix, in part.** A rollout or drain takes a ready replica for silent until the host's present agent has spoken of it, and so waits.
+**Fix.** An agent's hello names the replicas that are alive, and the others become `Starting`. See [readiness](../readiness.md). An earlier half-measure caused [RL5-3](RL5-3.md).
 
-**Left.** `status` and the metrics still count it as ready during the pull, and a server that restarts meanwhile lists its address. Asking the same question there would withdraw every replica for a moment at each restart of an agent.
-The cure is for the agent to report that it is starting the task, which needs a new phase on the wire.
-
-**Test.** `turns::and_for_a_replica_of_which_a_new_agent_has_said_nothing`, seen to fail without the fix. `moves/rec5-2-ready-during-a-pull.py` shows what is left.
-
-**Cost.** [RL5-3](RL5-3.md).
+**Test.** `readiness::a_hello_takes_back_the_readiness_of_just_those_replicas_that_it_does_not_name`. The tester's script passed before it was removed.

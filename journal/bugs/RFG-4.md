@@ -1,5 +1,7 @@
 # RFG-4: after an agent's restart, a gRPC channel that stays open may not show a breach
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 **Found by** a model tester, in the fix of [FIG-5](FIG-5.md).
 
 **How it showed.** With any `spans.exclude`, 300 of 600 calls took 400 ms. All 300 were unknown, so the promise was `unmeasured` and not `broken`, and nothing was throttled. Errors that end a call without a message are unknown with no filter too.
@@ -17,3 +19,7 @@ old place proves that nothing was added. Tables of over 64 entries are not passe
 **Cost.** A new file, `private/learned`, written every 5 s and at a stop. It holds the paths of gRPC methods and clients' addresses.
 
 **Left.** If an entry was added while no agent ran, or the last agent was of an earlier release, those calls are unknown until the client reconnects. The script in `tests/known-bugs` now shows the first.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+The rest cannot be fixed. An entry that was added while no agent ran is never sent again, so no later packet says which method an index stands for, and a late call may be an excluded one. Such calls are unknown, and the promise `unmeasured`, until the client reconnects. Test: `http2::the_last_agents_tables_are_used_unless_an_entry_was_added_in_between` in `crates/core/requests/tests/records/`.

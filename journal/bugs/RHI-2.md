@@ -6,6 +6,9 @@
 
 **Cause.** The history knows a second's targets only from its requests, and `/latency` gives a window without any the present ones.
 
-**Fix.** Before the job's last change, the chart draws those only if the requests before that window had them too. A first try asked that of later windows as well, and WEB-1's test caught that it hid a new target until its first request. `/latency` is unchanged, since released clients may expect targets in every idle window; its manual now says which they are.
+**Fix.** Before the job's last change, the chart draws those only if the requests before that window had them too. A first try asked that of later windows as well, and WEB-1's test caught that it hid a new target until its first request.
 
 **Test.** `idle_seconds_of_the_past_are_not_drawn_with_a_later_target` in `peers/dashboard/truth.rs`.
+
+**The API** went on giving today's targets to those windows. It now gives none to a window without requests from before the job's present version. So a `scale` also takes them from earlier idle windows.
+Keeping every version's targets in the history was not tried. The test is `history::seconds_without_requests_never_get_the_targets_of_a_later_version`.

@@ -6,6 +6,6 @@
 
 **Cause.** The flag travels in the report of its folders, which is not made without the disk.
 
-**Fix.** Not tried. The flag needs a report of its own. OP5-2's fix stays, since this takes a missing disk as well.
+**Fix.** The count of such tasks travels in every host's ordinary report. See [readiness](../readiness.md).
 
-**Test.** `moves/rl5-4-draining-without-the-volume-disk.py` in `tests/known-bugs`, expected to fail.
+**Test.** `a_roll_call_has_every_task_and_the_strays_reported_again` in the lifecycle, and `readiness::a_host_whose_task_was_given_up_is_drained_only_once_it_has_counted_no_stray`. The tester's script passed before it was removed.

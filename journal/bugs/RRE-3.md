@@ -24,10 +24,9 @@ Reading the code showed a related fault: a reader stuck for good at a segment wh
 `power_cut::a_power_cut_leaves_no_nuls_in_a_log_but_those_that_its_task_printed`, seen to fail without the fix.
 `a_reader_gets_past_a_segment_whose_end_was_lost` was not run on the earlier code.
 
-## Cost
+## The remainder
 
-One empty file for each task that prints.
+That fix left the run in the log of a task that had printed a NUL itself, and a run that was not at a segment's end. The mark is now gone. Each segment has a list of its task's own NULs,
+and is cut at the first that is not listed: see [the decision](../durable-logs.md). The test above has a third task for this, with which it fails on 273a428.
 
-## Left
-
-The run stays in the log of a task that has printed a NUL itself, or that an earlier release began. So does one that is not at a segment's end.
+A segment that an earlier release wrote has no list, so what was in it at the upgrade stands as it is.

@@ -15,4 +15,5 @@ Starting each boot at a far higher offset was ruled out: readers would be told o
 
 **Cost.** Up to ten syncs for each read that returns a running task's output, most of them of clean files. On a disk that takes over 4 s for that, the read fails and is tried again by a follower. Writing is unchanged.
 
-**Left.** If a task folder is lost whole, and the new log outgrows the old before the follower asks again, the follower still skips.
+**The remainder.** If a log was lost whole, and the new one outgrew it before the follower asked again, the follower still skipped. A log now has a random id of 16 bits, which the cursor carries.
+The test is `power_cut::a_follower_gets_all_of_a_log_that_began_anew_and_has_outgrown_the_lost_one`.

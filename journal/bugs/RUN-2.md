@@ -10,4 +10,4 @@
 
 **Tests.** `turns::a_replica_on_a_lost_host_is_stopped_once_it_is_replaced_or_scaled_away`, seen to fail without the fix.
 
-**Cost and limits.** A lost replica that has no successor yet still counts as placed.
+**Later.** A lost replica that had no successor yet was still named as a placement. It keeps its place, and answers leave it out: `readiness::a_scale_acknowledges_no_placement_on_a_lost_host`, seen to fail without the fix.

@@ -1,5 +1,7 @@
 # RWT-1: a healthy gRPC service with streamed replies over TLS read `unmeasured`
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 **Found by** a model tester, in the fix of [K10](K10.md).
 
 **How it showed.** 11 of 125 calls, and 20 of 1,000, were unknown although each had a span.
@@ -16,3 +18,7 @@ A fixed list of sizes was the first idea. It cannot be long enough for concurren
 
 **Left.** Calls in which the client streams still read as unknown. A message and its answer have the same lengths and times as a call that was shed beside an open one, so no rule
 can call the first good and the second unknown. The script in `tests/known-bugs` now shows that.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+Fixed for a job that says `measure = "spans"`, since the port's rounds are no longer compared with spans. Without that line no gRPC service over TLS is `holding`. The test is that of [K10](K10.md).

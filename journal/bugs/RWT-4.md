@@ -1,5 +1,7 @@
 # RWT-4: naming the SDKs' default sampler makes long polls late
 
+The last section has its present state. The scripts and tests that the others name may be gone.
+
 **Found by** a model tester, in the fix for [FIG-6](FIG-6.md).
 
 **How it showed.** With `parentbased_always_on`, 40 untraced long polls of 400 requests counted as late.
@@ -14,3 +16,7 @@ and so can be a long poll. One whose caller was not sampled still counts, as FIG
 
 **Cost and limits.** Such a job's headers are looked through once more. Under TLS or HTTP/2, and under a sampler that keeps a share, long polls still count until they are excluded by path.
 `tests/known-bugs` has a script for the last.
+
+## Since [one source](../one-source-for-requests.md) counts requests
+
+It cannot be fixed: a poll with no span and a slow reply that was not sampled are the same packets. Both count as late under every sampler, and `status` suggests `spans.exclude`. The test is that of [CL5-1](CL5-1.md).

@@ -4,6 +4,8 @@
 
 **How it showed.** A version with three replicas was rolled back to one. After `scale db 2`, `--unused` deleted the third's data.
 
-**Judged** to be the rule: the user has said two, and the job would not get the third back. The manual could be read otherwise, and now says so plainly. The tester called it a loss of data.
+**Cause.** `--unused` took every replica beyond a count that a user had given, even one that had raised the count. That was first judged to be the rule, and only the manual changed.
 
-**Test.** None, since only text changed.
+**Fix.** A folder is [unused](../verified-copies.md) only if a user lowered the count past it. `volume list` marks those folders, and `volume remove` prints them and has `--dry-run`.
+
+**Test.** `unused_spares_the_replicas_of_a_version_that_was_rolled_back`.

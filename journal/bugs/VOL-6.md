@@ -45,8 +45,9 @@ servers and relays keep, now names the hosts with volumes too, and the command i
 A walk of at most 5,000 entries and a synced write at each end of a process with volumes, and another write at the next launch. A move waits for two full walks, or for a dead host to be marked lost.
 The list is signed and sent again when a host gets its first volume. New fields in disk format 3, wire format 4 and the agent's record 3.
 
-## Left
+## Replaced
 
-- If every server's and relay's folder is lost, or the authority is replaced, no list is left. A host that is down then cannot be told from one that never was, and the manual's rule stands: bring every host back first.
-  Giving the list to hosts too would narrow this, and cannot close it. `tests/known-bugs` has the case.
-- With a silent old host, a copy is not checked if its replica last ended under an earlier release, or in a power cut. Nothing says what it should hold.
+Counts let a stale PostgreSQL copy pass, since its files had the same sizes. [Checksums](../verified-copies.md) have replaced all the counting above.
+With no checksum of the source, a move needs `--unverified`. With no list of hosts, `volume resume` needs `--force`.
+
+The tests are `peers/stale_copy.rs`, and `after_a_restore_that_no_list_has_survived_tokens_and_volumes_wait_for_an_admin` in `hosts/volume_orders.rs`.

@@ -28,6 +28,9 @@ pub struct Options {
     /// Hosts that run real tasks, named host-1 and so on
     #[arg(long, value_name = "N", default_value_t = 3)]
     hosts: usize,
+    /// Gateways, which serve the routes that jobs expose
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    gateways: usize,
     /// The CPUs of the next host, such as 0-3 [default: an even share, of at least 4]
     #[arg(long, value_name = "LIST")]
     host_cpus: Vec<String>,
@@ -40,7 +43,8 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Outcome {
-    let Options { dir, servers, relays, top_relays, hosts, host_cpus, hollow, agent_arg } = options;
+    let Options { dir, servers, relays, top_relays, hosts, gateways, host_cpus, hollow, agent_arg } =
+        options;
     let dir =
         std::path::absolute(dir).map_err(|cause| Failure::bad_input(format!("--dir: {cause}")))?;
     let config = Config {
@@ -49,6 +53,7 @@ pub async fn run(options: Options) -> Outcome {
         relays,
         top_relays,
         hosts,
+        gateways,
         host_cpus,
         hollow,
         agent_args: agent_arg,
@@ -93,6 +98,9 @@ fn greet(cluster: &Cluster, config: &Config) {
     say(Text::styled(BOLD, format!("Ready: {}", parts.join(", "))));
     fact("API", &addresses.join(","));
     fact("Dashboard", &addresses[0]);
+    for (http, https) in cluster.nodes().iter().filter_map(|it| it.http.zip(it.https)) {
+        fact("Gateway", &format!("http://{http}, https://{https}"));
+    }
     fact("Token", &format!("in {}", Manifest::path(cluster.dir()).display()));
     fact("Logs", &format!("{}/*.log", cluster.dir().display()));
     say("Your client commands find this cluster by themselves; try `tailbound hosts`.");

@@ -237,6 +237,20 @@ async fn check_cluster(
     } else {
         report.judge("quorum", voters >= 3, finding, "it takes three to survive the loss of one");
     }
+    if voters > 1 && cluster.expected_servers.is_none_or(|servers| servers.get() == 1) {
+        let message = format!(
+            "a server that is restored or recovered would serve alone, and so would an old copy of \
+             its disk; run `tailbound cluster expect {voters}`"
+        );
+        report.add(Verdict::Warning, "quorum", message);
+    }
+    for server in &cluster.unerased {
+        let message = format!(
+            "{server} was removed, and may still have the cluster's keys and secrets. Start it, and \
+             it erases them. Or erase its disk and run `tailbound cluster erased {server}`"
+        );
+        report.add(Verdict::Warning, "server", message);
+    }
 
     let offset = client.fleet().await?.time - tailbound_transport::clock::wall().seconds();
     let finding = format!("{} is {:.1} s from this machine", cluster.server, offset.abs());

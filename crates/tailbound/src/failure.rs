@@ -39,6 +39,15 @@ impl Failure {
         Self { exit, error: Box::new(error) }
     }
 
+    /// The first of the failures, if there is any, with the messages of all.
+    pub fn of_all(failures: Vec<Self>) -> Outcome {
+        let merged = failures.into_iter().reduce(|mut first, next| {
+            first.error.message += &format!("\n\n{}", next.error.message);
+            first
+        });
+        merged.map_or(Ok(()), Err)
+    }
+
     pub fn bad_input(message: impl Into<String>) -> Self {
         Self::new(Exit::BadInput, "bad_input", message)
     }

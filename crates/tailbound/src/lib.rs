@@ -6,7 +6,9 @@ mod dev;
 mod doctor;
 mod failure;
 mod files;
+mod job_set;
 mod memory;
+mod suggestions;
 mod terminal;
 mod tools;
 
@@ -26,6 +28,8 @@ const LAB_HELP: &str = "\
 The benchmarks, fault runs and simulator are in `tailbound-lab`, which a checkout builds beside this
 program. `tailbound lab bench`, `scale`, `chaos`, `sim` and the rest run it; see its --help.";
 
+const LONG_DASHES: [char; 3] = ['–', '—', '−'];
+
 /// A cluster scheduler that sells latency.
 #[derive(Parser)]
 #[command(version, after_help = AFTER_HELP)]
@@ -44,6 +48,8 @@ enum Command {
     Files(files::Command),
     #[command(flatten)]
     Client(cli::Command),
+    /// Run a command inside one of a job's tasks, and exit as it does
+    Exec(cli::exec::Exec),
     /// Check this machine, and the cluster if there is one
     Doctor(doctor::Options),
     /// Print a shell's completion script
@@ -57,6 +63,8 @@ enum Command {
     Relay(tailbound_hierarchy::Command),
     #[command(flatten)]
     Agent(tailbound_agent::Command),
+    /// Runs a gateway, which takes traffic from outside to the jobs that expose routes.
+    Gateway(tailbound_gateway::Args),
     #[command(flatten)]
     Janitor(tailbound_devcluster::Command),
     /// Synthetic services, batch jobs, load, benchmarks and fault runs
@@ -96,8 +104,9 @@ pub fn is_built_into_lab(word: &str) -> bool {
 /// Does what the command line says.
 pub fn main() -> ExitCode {
     start_logging();
-    let matches =
-        Program::command().try_get_matches().unwrap_or_else(|error| blame_dash(error).exit());
+    let matches = Program::command()
+        .try_get_matches()
+        .unwrap_or_else(|error| blame_dash(suggestions::amend(error, &Program::command())).exit());
     let json = wants_json(&matches);
     let program = Program::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     exit_code(run(program.command, json))
@@ -114,6 +123,9 @@ fn run(command: Command, json: bool) -> anyhow::Result<ExitCode> {
         Command::Dev(options) => Ok(conclude(block_on(dev::run(options)), json)),
         Command::Files(command) => Ok(conclude(files::run(command), json)),
         Command::Client(command) => Ok(conclude(block_on(cli::run(command)), json)),
+        Command::Exec(command) => {
+            Ok(block_on(command.run()).unwrap_or_else(|failure| conclude(Err(failure), json)))
+        }
         Command::Doctor(options) => Ok(conclude(block_on(doctor::run(options)), json)),
         Command::Completions { shell } => Ok(conclude(print_completions(shell), json)),
         Command::Server(command) => {
@@ -125,6 +137,7 @@ fn run(command: Command, json: bool) -> anyhow::Result<ExitCode> {
             tailbound_hierarchy::run(command)
         }
         Command::Agent(command) => tailbound_agent::run(command),
+        Command::Gateway(args) => tailbound_gateway::run(args),
         Command::Janitor(command) => tailbound_devcluster::run(command),
         Command::Lab(Lab::Workloads(command)) => tailbound_workloads::run(command),
         Command::Lab(Lab::Hollow(args)) => tailbound_hollow::run(args),
@@ -136,7 +149,7 @@ fn run(command: Command, json: bool) -> anyhow::Result<ExitCode> {
 fn blame_dash(error: clap::Error) -> clap::Error {
     let mangled = std::env::args_os().find_map(|word| {
         let word = word.into_string().ok()?;
-        let flag = word.strip_prefix(['–', '—', '−'])?.trim_start_matches(['-', '–', '—', '−']);
+        let flag = word.strip_prefix(LONG_DASHES)?.trim_start_matches(['-', '–', '—', '−']);
         Some(format!(
             "'{word}' starts with a long dash, as pasted text often does; type --{flag}\n"
         ))
@@ -155,8 +168,12 @@ fn wants_json(matches: &ArgMatches) -> bool {
     }
 }
 
-fn block_on(command: impl Future<Output = Outcome>) -> Outcome {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+fn block_on<T>(command: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // A write to a pipe that nobody reads must not keep the program from ending.
+    runtime.shutdown_background();
+    outcome
 }
 
 fn print_completions(shell: clap_complete::Shell) -> Outcome {

@@ -3,11 +3,12 @@
 mod common;
 
 use std::{
-    io::{BufRead, BufReader, Write},
+    io::{BufRead, BufReader},
     process::{Command, Stdio},
     time::Instant,
 };
 
+use common::cli::run;
 use serde_json::Value;
 use tailbound_devcluster::{Cluster, Config};
 
@@ -19,41 +20,6 @@ cpu = 0.1
 memory = "64MiB"
 ready = { http = "/ready" }
 "#;
-
-#[derive(Debug)]
-struct Ran {
-    code: i32,
-    out: String,
-    err: String,
-}
-
-impl Ran {
-    #[track_caller]
-    fn exits(self, code: i32) -> Self {
-        assert_eq!(self.code, code, "{self:#?}");
-        self
-    }
-
-    #[track_caller]
-    fn says(self, text: &str) -> Self {
-        assert!(self.out.contains(text) || self.err.contains(text), "no {text:?} in {self:#?}");
-        self
-    }
-
-    #[track_caller]
-    fn json(self) -> Value {
-        serde_json::from_str(&self.out).unwrap_or_else(|_| panic!("no JSON in {self:#?}"))
-    }
-}
-
-fn run(mut command: Command, line: &str, input: impl AsRef<[u8]>) -> Ran {
-    command.args(line.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
-    child.stdin.take().unwrap().write_all(input.as_ref()).unwrap();
-    let output = child.wait_with_output().unwrap();
-    let text = |bytes| String::from_utf8(bytes).unwrap();
-    Ran { code: output.status.code().unwrap(), out: text(output.stdout), err: text(output.stderr) }
-}
 
 async fn cluster(hosts: usize) -> Cluster {
     let mut config = common::small_config(hosts);
@@ -223,6 +189,32 @@ async fn secrets_and_tokens_mean_the_same_however_they_were_saved() {
     run(command, "run - --wait", job).exits(0);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_misspelt_callee_or_team_is_named_and_a_crash_points_to_the_logs() {
+    let cluster = cluster(1).await;
+    let tailbound = |line: &str, input: &str| run(cluster.command(), line, input);
+    tailbound("team set pay", "").exits(0).says("Created");
+    tailbound("team set pay --cpu 1", "").exits(0).says("Updated");
+    tailbound("team set Pay", "").exits(0).says("Created").says("pay is another team");
+
+    tailbound("apply -", &format!("{WEB}team = 'pay'\ncalls = ['cahce']"))
+        .exits(0)
+        .says("`calls` names cahce");
+    tailbound("status pay/web", "").says("`calls` names cahce");
+    let crash = "name = 'crash'\ncommand = ['false', '$PORT']\ncpu = 0.1\nready.tcp = true";
+    tailbound("apply - --wait", crash).exits(4).says("${PORT}").says("`tailbound logs crash`");
+    assert!(!tailbound("status --team pay", "").says("pay/web").out.contains("crash"));
+}
+
+#[test]
+fn an_unknown_command_gets_only_useful_suggestions() {
+    let tailbound = |line| run(Command::new(common::PROGRAM), line, "").exits(2);
+    tailbound("get pods").says("'status'");
+    tailbound("describe web").says("'status'");
+    let said = tailbound("agnet").says("'agent'").err;
+    assert!(!said.contains("agent-keeper") && !said.contains("agent-router"), "{said}");
+}
+
 #[test]
 fn a_mangled_flag_is_named() {
     let tailbound = |line: &str| run(Command::new(common::PROGRAM), line, "").exits(2);
@@ -275,8 +267,9 @@ async fn a_restored_backup_has_the_jobs_of_its_time() {
 
     cluster.wipe("server-1").unwrap();
     let flags = cluster.node("server-1").argv[2..].join(" ");
-    let restore =
-        |file: &str| run(cluster.command(), &format!("snapshot restore {file} {flags}"), "");
+    let restore = |file: &str| {
+        run(cluster.command(), &format!("snapshot restore {file} {flags} --keep-authority"), "")
+    };
     let (cut, bytes) = (format!("{backup}.cut"), std::fs::read(&backup).unwrap());
     restore(&cut).exits(2).says("No such file");
     std::fs::write(&cut, &bytes[..bytes.len() / 2]).unwrap();
@@ -302,8 +295,9 @@ fn the_templates_and_examples_are_valid_and_never_overwritten() {
     let examples = ["", "/shop"].map(|part| std::fs::read_dir(format!("{folder}{part}")).unwrap());
     let examples = examples.into_iter().flatten().map(|entry| entry.unwrap().path());
     for example in examples.filter(|path| path.extension().is_some_and(|kind| kind == "toml")) {
-        std::fs::copy(example, dir.path().join("example")).unwrap();
-        tailbound("validate example").exits(0);
+        let mut validate = Command::new(common::PROGRAM);
+        validate.arg("validate").arg(example);
+        run(validate, "", "").exits(0);
     }
     assert_eq!(tailbound("schema").json()["properties"]["tasks"]["maximum"], 1_000_000);
     tailbound("completions bash").exits(0).says("join-token");

@@ -135,3 +135,14 @@ fn an_interrupted_demo_leaves_no_process() {
     demo.interrupt();
     assert!(pids.into_iter().all(|pid| !is_alive(pid)));
 }
+
+#[test]
+fn the_demo_ends_with_what_both_clients_saw_of_a_stalled_replica() {
+    let home = tempfile::tempdir().unwrap();
+    let output = tailbound(home.path()).args(["demo", "--seconds", "1"]).output().unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{said}{}", String::from_utf8_lossy(&output.stderr));
+    let line = |way| said.lines().find(|line| line.contains(way)).expect(&said);
+    assert!(!line("Straight to the replicas").contains("; 0 of"), "{said}");
+    assert!(line("Through the gateway").contains("requests missed"), "{said}");
+}

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use tailbound_model::{SecretKey, TeamName};
+
 bodies! {
     /// What an API token may do. Each role includes those before it.
     #[derive(Copy, Eq, PartialOrd, Ord)]
@@ -25,6 +27,8 @@ bodies! {
         Relay,
         /// A host's agent.
         Agent,
+        /// A gateway, which is given the certificates of all routes.
+        Gateway,
     }
 
     /// The answer to `POST /v1/tokens` and `POST /v1/join-tokens`.
@@ -49,6 +53,11 @@ bodies! {
         pub role: Role,
         /// When it stops working.
         pub expires: Option<f64>,
+        /// Whether it does not work for now, since it may have been revoked after a restored backup.
+        #[serde(default)]
+        pub suspended: bool,
+        /// The team to which it is confined; absent if it acts for all.
+        pub team: Option<TeamName>,
     }
 
     /// The answer to `GET /v1/secrets`. No route returns a secret's value.
@@ -60,7 +69,7 @@ bodies! {
     /// A secret, without its value.
     pub struct SecretInfo {
         /// Its name.
-        pub name: String,
+        pub name: SecretKey,
     }
 }
 
@@ -73,6 +82,13 @@ inputs! {
         pub role: Role,
         /// How long it works; by default until it is revoked.
         pub ttl_seconds: Option<u64>,
+        /// The team to which it is confined. By default that of the caller's token. If that acts for
+        /// all teams, so does a new admin token, and any other is of the team `default`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub team: Option<TeamName>,
+        /// In place of `team`: it acts for every team.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub all_teams: bool,
     }
 
     /// The body of `POST /v1/join-tokens`.

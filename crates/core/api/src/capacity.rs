@@ -1,6 +1,6 @@
 //! The rate that a service can be promised.
 
-use tailbound_model::{JobName, Origin};
+use tailbound_model::{JobKey, Origin};
 
 inputs! {
     /// The query of `GET /v1/jobs/NAME/capacity`.
@@ -16,12 +16,12 @@ bodies! {
     /// with its present replicas and targets. With three replicas or more, they allow for a lost host.
     pub struct Capacity {
         /// The job.
-        pub job: JobName,
+        pub job: JobKey,
         /// Its promise, if it has one.
         pub promise: Option<String>,
         /// The rate in that promise.
         pub promised_rate: Option<u64>,
-        /// The low end can be promised, and a promise above the high end is refused.
+        /// An estimate. Only `proven_rate` is sure, and a promise above the high end is refused.
         pub rate: RateRange,
         /// The highest rate at which traffic or a load test has shown it to hold.
         pub proven_rate: Option<f64>,
@@ -57,7 +57,7 @@ bodies! {
         pub rate: u64,
         /// Fewer are ruled out.
         pub least: Option<u32>,
-        /// This many will hold. Null until some rate is proven.
+        /// This many are estimated to hold. Null until some rate is proven.
         pub enough: Option<u32>,
     }
 

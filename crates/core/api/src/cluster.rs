@@ -1,6 +1,6 @@
 //! The servers, and the fleet as a whole.
 
-use tailbound_model::{JobName, PromiseState};
+use tailbound_model::{JobKey, PromiseState};
 
 use crate::{Amount, Event, Measured, Note, TaskCounts, Throttled};
 
@@ -13,6 +13,9 @@ bodies! {
         pub server: String,
         /// The log position that the answer reflects.
         pub index: u64,
+        /// The version that every server is known to have. What later releases add waits for it to rise.
+        #[serde(default)]
+        pub cluster_version: u32,
         /// `succeeded` and `failed` count since the cluster began.
         pub tasks: TaskCounts,
         /// The records that are kept of ended jobs.
@@ -23,6 +26,18 @@ bodies! {
         pub job_record_bytes: u64,
         /// The servers.
         pub members: Vec<Member>,
+        /// How many servers it is meant to have, if that was said. It serves only with a majority of them.
+        #[serde(default)]
+        pub expected_servers: Option<std::num::NonZeroU32>,
+        /// Removed servers that may still have the cluster's keys and secrets on their disks.
+        #[serde(default)]
+        pub unerased: Vec<String>,
+    }
+
+    /// The body of `POST /v1/cluster/expect`.
+    pub struct Expectation {
+        /// How many servers the cluster is meant to have.
+        pub servers: std::num::NonZeroU32,
     }
 
     /// One server.
@@ -41,6 +56,9 @@ bodies! {
         pub server: String,
         /// The version of its program.
         pub version: String,
+        /// The latest cluster version that its program has.
+        #[serde(default)]
+        pub cluster_version: u32,
         /// Where other servers reach it.
         pub peer_address: String,
         /// The leader that it last heard from.
@@ -63,6 +81,9 @@ bodies! {
         /// Folders on its machine with what it held, and may have acknowledged, on an old disk.
         #[serde(default)]
         pub forks: Vec<String>,
+        /// Whether it was removed, and has erased its keys and its copy of the cluster's state.
+        #[serde(default)]
+        pub erased: bool,
     }
 
     /// The answer to `GET /v1/fleet`: one screen's worth of the whole cluster.
@@ -119,7 +140,7 @@ bodies! {
     /// How one promise is doing.
     pub struct PromiseStatus {
         /// The job.
-        pub job: JobName,
+        pub job: JobKey,
         /// The promise, as a sentence.
         pub promise: String,
         /// The verdict.
@@ -136,6 +157,10 @@ bodies! {
         pub rate: f64,
         /// Those requests in full, if there were any.
         pub measured: Option<Measured>,
+        /// Whether `measured` is absent because the last ten seconds were not all measured. If so,
+        /// it is unknown whether there were requests.
+        #[serde(default)]
+        pub unheard: bool,
         /// What its hosts cannot know of them, and the like.
         #[serde(default)]
         pub notes: Vec<Note>,

@@ -1,6 +1,6 @@
 //! The cluster's history.
 
-use tailbound_model::{HostName, JobName, TaskId};
+use tailbound_model::{HostName, JobKey, TaskId};
 
 inputs! {
     /// The query of `GET /v1/events`.
@@ -12,8 +12,8 @@ inputs! {
         pub last: Option<usize>,
         /// Only events from this time on.
         pub since: Option<f64>,
-        /// Only this job's events.
-        pub job: Option<JobName>,
+        /// Only this job's events. A best-effort job's include the cuts of all such work on its hosts.
+        pub job: Option<JobKey>,
         /// Only this host's events.
         pub host: Option<HostName>,
         /// If there is no event yet, wait up to this many seconds for one.
@@ -48,7 +48,7 @@ bodies! {
         /// What happened.
         pub kind: String,
         /// The job that it concerns.
-        pub job: Option<JobName>,
+        pub job: Option<JobKey>,
         /// The task that it concerns.
         pub task: Option<TaskId>,
         /// The host that it concerns.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_model::{Class, HostName, JobName, TaskId, TaskState};
+use tailbound_model::{Class, HostName, JobKey, TaskId, TaskState};
 
 use crate::Amount;
 
@@ -52,6 +52,19 @@ bodies! {
         /// Only `GET /v1/hosts/NAME` fills it.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub drain_blockers: Vec<String>,
+        /// Present from when it is found sick until it has shown that it is well.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub health: Option<HostHealth>,
+    }
+
+    /// What is held against a host.
+    pub struct HostHealth {
+        /// Whether it takes no new promise and gives up those that it has. Otherwise it is on probation.
+        pub sick: bool,
+        /// The evidence.
+        pub reason: String,
+        /// How many seconds ago it was found sick.
+        pub seconds: u64,
     }
 
     /// The answer to `GET /v1/hosts/NAME/usage`.
@@ -69,7 +82,7 @@ bodies! {
         /// The task.
         pub id: TaskId,
         /// Its job.
-        pub job: JobName,
+        pub job: JobKey,
         /// How it is treated when the host is short of something.
         pub class: Class,
         /// Where it is in its life.
@@ -122,6 +135,9 @@ bodies! {
         pub committed_cpu: f64,
         /// Cores used by best-effort tasks.
         pub best_effort_cpu: f64,
+        /// Cores used by anything that is not a task, the agent included.
+        #[serde(default)]
+        pub other_cpu: f64,
         /// Bytes used by all tasks.
         pub memory: u64,
         /// The worst guaranteed task's tail as a share of its target; above 1 is a breach.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_model::{Class, HostName, JobName, PromiseState, TaskId, TaskState};
+use tailbound_model::{Class, HostName, JobKey, PromiseState, RunState, TaskId, TaskState};
 
 use crate::{Error, Event, Measured, Note, Throttled};
 
@@ -24,6 +24,21 @@ inputs! {
         pub replicas: u32,
     }
 
+    /// The query of `POST /v1/jobs/NAME/run`.
+    #[derive(Default)]
+    pub struct RunQuery {
+        /// Let the job's unfinished runs go on, though this one has other fields.
+        pub alongside: Option<bool>,
+        /// The runs to wait for, as in `extract:3,clean:7`. The default for each job in `after` is its latest.
+        pub after: Option<String>,
+    }
+
+    /// The query of `POST /v1/jobs/NAME/rollback`.
+    pub struct RollbackQuery {
+        /// The good version to return to. The default is the last one of another program.
+        pub to: Option<u32>,
+    }
+
     /// The query of `GET /v1/jobs/NAME/why`.
     #[derive(Default)]
     pub struct WhyQuery {
@@ -41,8 +56,11 @@ bodies! {
         pub version: u64,
         /// False if the job was already as submitted.
         pub changed: bool,
-        /// All of a guaranteed or reserved job's placements. Best-effort tasks may be queued.
+        /// All of a guaranteed or reserved job's placements, but for those on lost hosts. Best-effort tasks may be queued.
         pub placements: Vec<Placement>,
+        /// The id of the run that it asked for, if it did.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub run: Option<u32>,
     }
 
     /// One task's host.
@@ -69,6 +87,12 @@ bodies! {
         pub refusal: Option<Error>,
     }
 
+    /// The answer to `POST /v1/plan`.
+    pub struct Plans {
+        /// One for each job, as if those before it had been submitted. A refused job holds nothing.
+        pub plans: Vec<Plan>,
+    }
+
     /// One changed field of a job file.
     pub struct FieldChange {
         /// Its path, such as `env.MODE`.
@@ -82,7 +106,7 @@ bodies! {
     /// A best-effort task that would give way.
     pub struct Displaced {
         /// Its job.
-        pub job: JobName,
+        pub job: JobKey,
         /// The task.
         pub task: TaskId,
         /// Its host.
@@ -101,7 +125,7 @@ bodies! {
     /// A job without its tasks.
     pub struct JobSummary {
         /// Its name.
-        pub name: JobName,
+        pub name: JobKey,
         /// Rises with each change, from 1.
         pub version: u64,
         /// How it is treated when a host is short of something.
@@ -123,8 +147,15 @@ bodies! {
         pub ready: u32,
         /// Its tasks by state.
         pub counts: TaskCounts,
+        /// For a batch job, the number of tasks in the runs that `counts` covers: `wanted`, or more if
+        /// runs overlap.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub total_tasks: Option<u64>,
         /// Present while any host holds it back.
         pub throttled: Option<Throttled>,
+        /// Its tasks on hosts whose measurements are not fresh. They may be throttled unseen.
+        #[serde(default)]
+        pub unheard_tasks: u32,
         /// When its schedule next starts a run, or would but for the run that is under way.
         pub next_run: Option<f64>,
     }
@@ -175,12 +206,19 @@ bodies! {
         pub promise_reason: Option<String>,
         /// Its latest requests, if it had any.
         pub measured: Option<Measured>,
+        /// Whether `measured` is absent because the last ten seconds were not all measured. If so,
+        /// it is unknown whether there were requests.
+        #[serde(default)]
+        pub unheard: bool,
+        /// The refusal of its latest change, if no version has been accepted since.
+        #[serde(default)]
+        pub refusal: Option<crate::Event>,
         /// What its hosts cannot know of its requests, and the like.
         #[serde(default)]
         pub notes: Vec<Note>,
         /// The services that it waits for, as declared or seen, directly or through others.
         #[serde(default)]
-        pub waits_for: Vec<JobName>,
+        pub waits_for: Vec<JobKey>,
         /// The job file's fields, in a form that `PUT` accepts.
         pub spec: serde_json::Value,
         /// The latest change of version, if there was one.
@@ -191,6 +229,9 @@ bodies! {
         /// The indexes of this run that failed with no retry left, as in `1,4-7`.
         #[serde(default)]
         pub failed_indexes: String,
+        /// A batch job's unfinished runs and at least 16 of its latest, oldest first.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub runs: Vec<Run>,
         /// Up to 16 earlier runs of this version, oldest first. Runs that overlapped count as one.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         pub earlier_runs: Vec<EarlierRun>,
@@ -202,6 +243,27 @@ bodies! {
         /// Pass this as `page` for the rest.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub next: Option<String>,
+    }
+
+    /// One run of all a batch job's tasks.
+    pub struct Run {
+        /// Counts the job's runs from 1. Its tasks have it in `TAILBOUND_RUN_ID`.
+        pub id: u32,
+        /// The version that it runs.
+        pub version: u64,
+        /// How far it has come.
+        pub state: RunState,
+        /// Its number of tasks.
+        pub tasks: u32,
+        /// Those that succeeded.
+        pub succeeded: u32,
+        /// Those that failed with no retry left.
+        pub failed: u32,
+        /// What it waits for, or why it did not succeed.
+        pub reason: Option<String>,
+        /// Whether an earlier run was unfinished when it was asked for. The job's `counts` then cover both.
+        #[serde(default)]
+        pub overlaps: bool,
     }
 
     /// A run that another has followed.
@@ -224,6 +286,9 @@ bodies! {
         pub state: RolloutState,
         /// What it waits for, or why it failed.
         pub reason: Option<String>,
+        /// Present until the version is promoted, if it began as a canary.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub canary: Option<crate::CanaryStatus>,
     }
 
     /// How a rollout stands.
@@ -236,6 +301,8 @@ bodies! {
         Complete,
         /// It failed, and the previous version was put back if there is one.
         Failed,
+        /// Its canary waits for `promote`, or cannot be judged.
+        Paused,
     }
 
     /// One replica or batch task.
@@ -244,8 +311,13 @@ bodies! {
         pub id: TaskId,
         /// Its position in the job, from 0.
         pub index: u32,
+        /// The version that it runs, while it is on a host.
+        pub version: Option<u64>,
         /// Whether it is live and runs something other than the job's present version.
         pub outdated: bool,
+        /// Whether it belongs to a run before the one that the job's counts are of.
+        #[serde(default)]
+        pub earlier_run: bool,
         /// Absent while it is queued.
         pub host: Option<HostName>,
         /// Where it is in its life.
@@ -271,7 +343,7 @@ bodies! {
     /// The answer to `GET /v1/jobs/NAME/why`. It also answers for a job that was only ever refused.
     pub struct Why {
         /// The job.
-        pub job: JobName,
+        pub job: JobKey,
         /// How it stands, in a sentence.
         pub summary: String,
         /// What the present measurements say, a sentence each.
@@ -288,13 +360,13 @@ bodies! {
         /// The host.
         pub host: HostName,
         /// The best-effort job.
-        pub job: JobName,
+        pub job: JobKey,
         /// The share of its unthrottled use that it is allowed; 0 if it is frozen.
         pub share: f32,
         /// `own_use`, `total_use` (of all best-effort work), `experiment`, `budget`, `shared_lock` or `floor`.
         pub ground: String,
         /// The service that this protects. The floor names none.
-        pub protects: Option<JobName>,
+        pub protects: Option<JobKey>,
         /// `cpu`, `cache`, `disk` or `network`, for a cap.
         pub resource: Option<String>,
         /// What it may use of that: cores, or bytes a second.

@@ -26,11 +26,15 @@ mod capacity;
 mod cluster;
 mod error;
 mod events;
+mod exec;
 mod hosts;
+mod inspection;
 mod jobs;
 mod measured;
 mod observe;
 mod report;
+mod teams;
+mod versions;
 mod volumes;
 
 pub use access::*;
@@ -38,11 +42,15 @@ pub use capacity::*;
 pub use cluster::*;
 pub use error::*;
 pub use events::*;
+pub use exec::*;
 pub use hosts::*;
+pub use inspection::*;
 pub use jobs::*;
 pub use measured::*;
 pub use observe::*;
 pub use report::*;
+pub use teams::*;
+pub use versions::*;
 pub use volumes::*;
 
 /// The header that makes a write safe to repeat.
@@ -62,6 +70,17 @@ inputs! {
         pub page: Option<String>,
         /// The most items to return.
         pub limit: Option<usize>,
+    }
+
+    /// The query of `GET /v1/jobs/NAME`.
+    #[derive(Default)]
+    pub struct TaskQuery {
+        /// The `next` of the previous answer.
+        pub page: Option<String>,
+        /// The most tasks to return.
+        pub limit: Option<usize>,
+        /// Leave out the tasks of a batch job's earlier runs.
+        pub current_run: Option<bool>,
     }
 }
 

@@ -1,13 +1,13 @@
 //! The figures that every screen shows for a job, and what to know about them.
 
-use tailbound_model::JobName;
+use tailbound_model::JobKey;
 
 use crate::Source;
 
 bodies! {
     /// A job's requests over the last ten seconds, each counted once.
     pub struct Measured {
-        /// Fewer than ten if it has only just started.
+        /// Those of the ten for which any of its hosts has reported. Its rate is `count` over these.
         pub seconds: u64,
         /// All of them.
         pub count: u64,
@@ -15,8 +15,8 @@ bodies! {
         pub late: u64,
         /// Those that got an error, or were refused, reset or never answered.
         pub failed: u64,
-        /// Requests that may have missed unseen: they count as good although their answers could not
-        /// be read, or do not count since nothing showed how they ended.
+        /// Requests that may have missed unseen: their answers could not be read, or their times
+        /// or outcomes are unknown.
         #[serde(default)]
         pub unread: u64,
         /// What timed them.
@@ -53,7 +53,7 @@ bodies! {
     /// How far one best-effort job is held back, over the hosts that do so.
     pub struct Throttled {
         /// The job.
-        pub job: JobName,
+        pub job: JobKey,
         /// How many hosts hold it back.
         pub hosts: u32,
         /// The cores that it uses on them.
@@ -61,6 +61,6 @@ bodies! {
         /// The least share of its unthrottled use that any of them allows; 0 if it is frozen there.
         pub allowed: f32,
         /// The services for whose sake, as far as the hosts say.
-        pub protects: Vec<JobName>,
+        pub protects: Vec<JobKey>,
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_model::{HostName, JobName, TaskId};
+use tailbound_model::{HostName, JobKey, TaskId};
 
 inputs! {
     /// The query of `GET /v1/jobs/NAME/latency`.
@@ -16,6 +16,8 @@ inputs! {
         pub step: Option<u64>,
         /// What is timed; by default `requests`.
         pub source: Option<LatencySeries>,
+        /// Take figures that may be short or may fall, where the server would otherwise answer 503.
+        pub provisional: Option<bool>,
         /// The `next` of the previous answer.
         pub page: Option<String>,
     }
@@ -73,6 +75,7 @@ impl Source {
         match self {
             Self::Port => "timed at the port",
             Self::Spans => "timed by spans",
+            Self::Callers => "timed by routers",
             Self::Mixed => "timed partly at the port and partly by spans",
         }
     }
@@ -88,6 +91,8 @@ bodies! {
         Requests,
         /// The durations of the job's spans.
         Spans,
+        /// Requests as their callers' routers and the gateways saw them, each once however often it was sent.
+        Callers,
     }
 
     /// What timed some requests.
@@ -100,12 +105,17 @@ bodies! {
         Spans,
         /// The port for some, and spans for the rest.
         Mixed,
+        /// The routers that sent them, up to the start of each answer.
+        Callers,
     }
 
     /// The answer to `GET /v1/jobs/NAME/latency`, merged over all replicas.
     pub struct Latency {
         /// Oldest first.
         pub windows: Vec<Window>,
+        /// Why the figures may be short or may fall. Only if the query allowed that.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub provisional: Option<String>,
         /// Pass this as `page` for the rest.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub next: Option<String>,
@@ -125,8 +135,8 @@ bodies! {
         /// Of a promise's several targets, the one that most missed counts.
         #[serde(default)]
         pub missed: u64,
-        /// Requests that may have missed unseen: they count as good although their answers could not
-        /// be read, or do not count since nothing showed how they ended.
+        /// Requests that may have missed unseen: their answers could not be read, or their times
+        /// or outcomes are unknown.
         #[serde(default)]
         pub unread: u64,
         /// What timed them; absent if there were none.
@@ -204,7 +214,7 @@ bodies! {
     /// The answer to `GET /v1/jobs/NAME/endpoints`.
     pub struct Endpoints {
         /// The job.
-        pub job: JobName,
+        pub job: JobKey,
         /// Names this set of endpoints; pass it back to wait for a change.
         pub tag: String,
         /// The tasks that may get traffic.

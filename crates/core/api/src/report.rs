@@ -1,6 +1,6 @@
 //! Promises kept and batch work finished, over a period.
 
-use tailbound_model::JobName;
+use tailbound_model::JobKey;
 
 use crate::Source;
 
@@ -13,7 +13,16 @@ inputs! {
         /// Its end; by default now.
         pub to: Option<f64>,
         /// Only this job's promise.
-        pub job: Option<JobName>,
+        pub job: Option<JobKey>,
+        /// Take figures that may be short or may fall, where the server would otherwise answer 503.
+        pub provisional: Option<bool>,
+    }
+
+    /// The query of `GET /v1/incidents`.
+    #[derive(Default)]
+    pub struct IncidentQuery {
+        /// Take figures that may be short or may fall, where the server would otherwise answer 503.
+        pub provisional: Option<bool>,
     }
 }
 
@@ -29,26 +38,35 @@ bodies! {
         pub promises: Vec<PromiseReport>,
         /// The whole cluster's batch work.
         pub batch: BatchReport,
+        /// Why the figures may be short or may fall. Only if the query allowed that.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub provisional: Option<String>,
     }
 
     /// How one promise fared. Shares run from 0 to 1, and are absent if there were no requests.
     pub struct PromiseReport {
         /// The job.
-        pub job: JobName,
+        pub job: JobKey,
         /// Its latest promise, as a sentence.
         pub promise: String,
         /// Whether the requests that were counted, taken together, met every target. It is absent
-        /// if that turns on the `unread` ones.
+        /// if that turns on the `unread` ones, or on those that `unreachable_seconds` would have had.
+        /// It is false if its `callers` saw a target missed.
         pub kept: Option<bool>,
         /// All requests.
         pub requests: u64,
         /// The failed ones.
         pub failed: u64,
-        /// Requests that may have missed unseen: they count as good although their answers could not
-        /// be read, or do not count since nothing showed how they ended.
+        /// Requests that may have missed unseen: their answers could not be read, or their times
+        /// or outcomes are unknown.
         #[serde(default)]
         pub unread: u64,
-        /// The share that was neither late nor failed, by the target with the least error budget.
+        /// The seconds in which no request was counted, and no replica was ready on a host that was heard.
+        /// Requests that were sent then are in no count, so every share of good ones is an upper bound.
+        #[serde(default)]
+        pub unreachable_seconds: u64,
+        /// The share that was neither late nor failed, by the target with the least error budget, at
+        /// its hosts or its callers.
         pub good_share: Option<f64>,
         /// That target's error budget: 1 if no request missed, and below 0 if it was overspent.
         pub error_budget_left: Option<f64>,
@@ -68,6 +86,23 @@ bodies! {
         pub incident_count: usize,
         /// The latest hundred, oldest first.
         pub incidents: Vec<Incident>,
+        /// The requests that came through routers and gateways, as those saw them.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub callers: Option<CallersReport>,
+    }
+
+    /// How one promise fared for its callers.
+    pub struct CallersReport {
+        /// Each request once, however often it was sent. A plain TCP connection counts as one.
+        pub requests: u64,
+        /// The failed ones.
+        pub failed: u64,
+        /// The misses that `targets` leaves out, since one calling host had them and the others did not.
+        pub disputed: u64,
+        /// The share of its routers' time that was reported.
+        pub coverage: f64,
+        /// A request is late if it is over a target by more than the network's usual round trip.
+        pub targets: Vec<TargetReport>,
     }
 
     /// How one target fared while it was promised. The counts are exact.
@@ -89,7 +124,7 @@ bodies! {
     /// Two or more bad windows, with under 30 s between one and the next.
     pub struct Incident {
         /// The service.
-        pub job: JobName,
+        pub job: JobKey,
         /// The first bad second.
         pub start: u64,
         /// The second after the last.
@@ -123,5 +158,8 @@ bodies! {
         pub time: f64,
         /// Those of the last hour, the latest to end first; a thousand at most.
         pub incidents: Vec<Incident>,
+        /// Why the figures may be short or may fall. Only if the query allowed that.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub provisional: Option<String>,
     }
 }

@@ -1,13 +1,13 @@
 //! Volumes.
 
-use tailbound_model::{HostName, JobName};
+use tailbound_model::{HostName, JobKey};
 
 inputs! {
     /// The query of `GET /v1/volumes`.
     #[derive(Default)]
     pub struct VolumeQuery {
         /// List those of this job alone.
-        pub job: Option<JobName>,
+        pub job: Option<JobKey>,
         /// The `next` of the previous answer.
         pub page: Option<String>,
         /// The most entries to return.
@@ -19,7 +19,7 @@ inputs! {
     pub struct VolumeRemoval {
         /// Remove those of this replica alone.
         pub replica: Option<u32>,
-        /// Remove only spares, and those of replicas that were scaled away.
+        /// Remove only those that are listed as `unused`.
         pub unused: Option<bool>,
         /// Remove only this spare `copy` of `replica`.
         pub copy: Option<u64>,
@@ -41,12 +41,14 @@ inputs! {
         pub to: HostName,
         /// The `copy` to use, if it is not the replica's present one.
         pub copy: Option<u64>,
+        /// Start on the folder without comparing it with its source, which is then kept.
+        pub unverified: Option<bool>,
     }
 
     /// The body of `POST /v1/cluster/resume-volumes`.
     #[derive(Default)]
     pub struct VolumeResumption {
-        /// Go on although a host has not reported, or a spare may be newer than its replica's volumes.
+        /// Go on although a host or relay has not reported, or a spare may be newer than its replica's volumes.
         pub force: Option<bool>,
     }
 }
@@ -67,7 +69,7 @@ bodies! {
     /// The folder on one host that holds one replica's volumes.
     pub struct Volume {
         /// The job, which may have ended long ago.
-        pub job: JobName,
+        pub job: JobKey,
         /// The replica's position in it, from 0.
         pub replica: u32,
         /// Tells it from other folders that the replica has had.
@@ -81,6 +83,18 @@ bodies! {
         /// Whether its replica is not launched on it until volumes are resumed.
         #[serde(default)]
         pub held: bool,
+        /// Whether it is a copy that a move has named, on which the replica has yet to start.
+        #[serde(default)]
+        pub arriving: bool,
+        /// Whether it is arriving, and the replica will start on it without a comparison.
+        #[serde(default)]
+        pub unverified: bool,
+        /// Whether an arriving copy was made from it. It is not deleted until the replica has started on that.
+        #[serde(default)]
+        pub source: bool,
+        /// Whether a removal of the job's `unused` volumes takes it.
+        #[serde(default)]
+        pub unused: bool,
         /// What it is used for.
         pub state: VolumeState,
         /// Its path on the host, once the host has made it.

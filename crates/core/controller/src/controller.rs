@@ -9,7 +9,7 @@ use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Resource, TaskId, WINDOW
 use tailbound_wire::{BatchUse, Notice, NoticeKind, Prior, Resident, Throttle};
 
 use crate::{
-    GRACE, Guaranteed, Halver, Limits, Policy, Reading, Use,
+    GRACE, Guaranteed, Halver, Limits, Pace, Policy, Reading, Use,
     floor::{self, Floor},
     harm::{Host, Search},
     job::{Job, LIGHT},
@@ -21,6 +21,9 @@ use crate::{
 
 /// A longer gap between ticks means that the agent was paused, and that spans may still be waiting.
 const PAUSE: Duration = Duration::from_secs(1);
+
+/// A freeze that the servers ordered ends after this long, even if they are no longer heard.
+const LONGEST_FREEZE: Duration = Duration::from_secs(15);
 
 /// A digest lists this many free best-effort jobs, besides the throttled ones.
 const DIGEST_JOBS: usize = 16;
@@ -48,6 +51,8 @@ pub struct Controller {
     /// The spikes of an earlier agent's tasks that are still to be adopted or launched again.
     spikes: BTreeMap<TaskId, Spikes>,
     jobs: BTreeMap<JobId, Job>,
+    /// Jobs whose last task ended in debt to the floor, and until when a replacement must wait.
+    debtors: BTreeMap<JobId, Mono>,
     grid: Grid,
     floor: Floor,
     /// Whether a notice has told of the floor that is in force.
@@ -59,6 +64,8 @@ pub struct Controller {
     /// Since when ticks have come without a pause.
     watching_since: Mono,
     closed: i64,
+    /// Since when the servers have wanted all best-effort work frozen.
+    freeze_ordered: Option<Mono>,
     measured: Option<Mono>,
 }
 
@@ -80,6 +87,7 @@ impl Controller {
             departed: BTreeMap::new(),
             spikes: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            debtors: BTreeMap::new(),
             grid: Grid::default(),
             floor,
             floor_announced: BTreeSet::new(),
@@ -89,6 +97,7 @@ impl Controller {
             // With no tasks to adopt, nothing can have been missed.
             watching_since: if adopting { now } else { now - WINDOW },
             closed: i64::MIN,
+            freeze_ordered: None,
             measured: None,
         }
     }
@@ -127,13 +136,16 @@ impl Controller {
         self.search.add_prior(now, job, prior);
     }
 
-    /// Adds a best-effort task, which shares its job's limits. Returns the disk cap and the freeze
+    /// Adds a best-effort task, which shares its job's limits. Returns the disk limits and the freeze
     /// that must be in force before the task starts.
     pub fn add_best_effort(&mut self, now: Mono, task: TaskId, id: JobId) -> Limits {
         let job = self.jobs.entry(id).or_insert_with(Job::new);
         let first = !job.is_present();
         job.tasks.insert(task, false);
         let floor_on = self.floor.is_on(self.last_tick);
+        if let Some(until) = self.debtors.remove(&id) {
+            job.halver.wait(until.since(now));
+        }
         if first {
             let Self { services, jobs, notices, .. } = self;
             self.search.set_caps(&mut Host { now, floor_on, services, jobs, notices });
@@ -144,7 +156,7 @@ impl Controller {
         let frozen =
             floor_on || job.allowed() == 0.0 || (first && (job.confined || job.caps.disk < LIGHT));
         let disk_rate = job.knob(Resource::Disk).map(|rate| rate as u64);
-        Limits { frozen, disk_rate, ..Limits::default() }
+        Limits { frozen, disk_rate, writeback: self.pace(), ..Limits::default() }
     }
 
     /// What each best-effort job uses when it is free, for whoever holds the floor after this agent.
@@ -171,6 +183,7 @@ impl Controller {
         if job.is_present() {
             return;
         }
+        self.debtors.extend(job.halver.debt().map(|debt| (id, now + debt)));
         // Its harm says nothing about the host any more.
         if let Some((victim, at)) = job.harmed {
             let victims = self.services.values_mut().filter(|service| service.spec.job == victim);
@@ -189,6 +202,11 @@ impl Controller {
             job,
             format!("{name} as a whole was over its target for two windows"),
         );
+    }
+
+    /// Starts or ends a freeze of all best-effort work, by which the servers tell its harm from a sick host.
+    pub fn order_freeze(&mut self, now: Mono, is_wanted: bool) {
+        self.freeze_ordered = is_wanted.then(|| self.freeze_ordered.unwrap_or(now));
     }
 
     /// Takes in what was measured since the last tick, and decides.
@@ -214,13 +232,16 @@ impl Controller {
         }
         for (id, job) in &mut self.jobs {
             if let Some(&used) = reading.jobs.get(id).filter(|_| !paused && !elapsed.is_zero()) {
-                job.observe(now, elapsed, used);
+                job.observe(now, elapsed, used, reading.paced_disk.remove(id).unwrap_or_default());
             }
             job.lock = reading.locks.get(id).copied();
             job.waiting_cpu = reading.waiting_cpu.get(id).copied().unwrap_or(job.waiting_cpu);
         }
+        let is_suspended = self.freeze_ordered.is_some_and(|at| now.since(at) < LONGEST_FREEZE);
+        self.jobs.values_mut().for_each(|job| job.is_suspended = is_suspended);
         let measured = self.judge(now);
         let floor_on = self.floor.is_on(now);
+        self.debtors.retain(|_, until| floor_on && now < *until);
         let Self { services, jobs, notices, .. } = self;
         let host = &mut Host { now, floor_on, services, jobs, notices };
         let evictions = self.search.step(host, unused);
@@ -228,8 +249,14 @@ impl Controller {
             let text = || "the latest window was within its targets, so the floor is lifted".into();
             self.notices.post(now, (Topic::FloorLifted, None), NoticeKind::Restored, text);
         }
-        let limits = self.jobs.iter_mut().map(|(&id, job)| (id, job.limits(floor_on))).collect();
-        Decision { limits, evictions, notices: self.notices.take(), measured }
+        let pace = self.pace();
+        let limits = self.jobs.iter_mut().map(|(&id, job)| (id, job.limits(floor_on, pace)));
+        Decision { limits: limits.collect(), evictions, notices: self.notices.take(), measured }
+    }
+
+    /// The writeback that every service which waits for the disk can bear.
+    fn pace(&self) -> Option<Pace> {
+        self.services.values().filter_map(Service::pace).reduce(Pace::gentler)
     }
 
     /// Judges the windows, and returns the end of a newly closed one that was watched throughout.

@@ -3,14 +3,17 @@
 //! Halving a job's running time is not enough: one that keeps to a rate of its own catches up as soon
 //! as it is thawed. So its use of each resource is metered against its use when it was free, which is
 //! taken only from ticks in which it had nothing to catch up on, and no cap held it back.
+//! Until that is known, its bytes are bounded by the clock alone: see [`unmeasured`].
 
 #[cfg(test)]
 mod tests;
+mod unmeasured;
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 
 use tailbound_model::Resource;
 
+use self::unmeasured::{BACKLOG, Unmeasured};
 use crate::{
     Use,
     floor::SHARE,
@@ -24,6 +27,7 @@ const LEAST_BACKSTOP: f64 = 0.004;
 
 /// What progress is measured by, besides running time.
 const METERED: [Resource; 3] = [Resource::Cpu, Resource::Disk, Resource::Network];
+const BYTES: [Resource; 2] = [Resource::Disk, Resource::Network];
 /// The share of each that a job keeps. Bytes come in large calls, and a job that was starved of CPU just
 /// before seems faster than it is while it catches up, so they need more of a margin under half.
 const SHARES: Use = Use { cpu: SHARE, disk: 0.35, network: 0.35 };
@@ -35,6 +39,10 @@ const MAX_DEBT: f64 = 10.0;
 /// apart that a stretch which holds two of them is still under half. So are all the bytes of a job that
 /// has been seen [`CATCHING_UP`]: any run may let out its whole backlog, so small ones must leave room for that.
 const LUMP: f64 = 0.4;
+const LUMP_COST: f64 = 3.0;
+/// A run is paid for afterwards, so every job first saves up for a backlog. It pays that price for all its
+/// bytes in so many seconds of the floor.
+const SAVING: f64 = BACKLOG / (SHARES.disk * (1.0 - 1.0 / LUMP_COST));
 
 /// A job that overdraws by more than [`MAX_DEBT`] straight after so long a wait makes up for whatever
 /// it misses. Waiting does not halve it, so it is parked: it stays frozen until the floor is lifted.
@@ -77,12 +85,25 @@ pub struct Halver {
     capped: u32,
     /// For how many ticks it has run without a break.
     unbroken: u32,
+    backlog: Backlog,
     /// Whether another has held it to the floor since it was last observed.
     handed_over: bool,
     /// Whether it has ever moved bytes much faster when thawed than it does when free.
     catches_up: bool,
     /// Present while the floor is on.
     hold: Option<Hold>,
+}
+
+/// Where a job is in making up for its last break. The clock does not tell: on a busy machine, a job
+/// may do nothing in its first tick after a thaw, and everything in the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Backlog {
+    /// It has moved no bytes since.
+    #[default]
+    Due,
+    /// The latest tick had its first bytes since, or more of that burst.
+    Clearing,
+    Cleared,
 }
 
 /// What some number of a job's tasks used.
@@ -109,7 +130,9 @@ struct Hold {
     slice: Slice,
     /// Present while it uses something for which it has no baseline.
     trial: Option<Trial>,
-    /// The seconds since it last ran.
+    unmeasured: Unmeasured,
+    /// The seconds since the floor began, and since the job last ran.
+    age: f64,
     waited: f64,
     /// In and just after a long wait: the seconds since that, and the allowance that it has spent.
     comeback: Option<(f64, f64)>,
@@ -141,6 +164,17 @@ impl Halver {
         self.handed_over = true;
     }
 
+    /// How long the floor has yet to keep it frozen for what it has used, if at all.
+    pub(crate) fn debt(&self) -> Option<Duration> {
+        self.hold.as_ref().map(Hold::debt).filter(|&debt| debt > 0.0).map(Duration::from_secs_f64)
+    }
+
+    /// Applies the floor, with the debt of the job's earlier tasks.
+    pub(crate) fn wait(&mut self, debt: Duration) {
+        self.set(true);
+        self.hold.iter_mut().for_each(|hold| hold.wait(debt.as_secs_f64()));
+    }
+
     /// Whether the floor is on.
     pub fn is_on(&self) -> bool {
         self.hold.is_some()
@@ -153,10 +187,10 @@ impl Halver {
         }
         if std::mem::take(&mut self.handed_over)
             && let Some(hold) = &mut self.hold
-            && hold.baseline.used.disk + hold.baseline.used.network > 0.0
+            && BYTES.iter().any(|&it| hold.best_known(self.tasks).of(it) > 0.0)
         {
             // Whoever held the floor before may just have let a lump through, and its debt is not handed over.
-            hold.time = Pacer::owing(MAX_DEBT);
+            hold.wait(MAX_DEBT);
         }
     }
 
@@ -172,6 +206,8 @@ impl Halver {
             metered: Default::default(),
             slice: Slice::CAUTIOUS,
             trial: known.is_none().then(Trial::default),
+            unmeasured: Unmeasured::default(),
+            age: 0.0,
             waited: 0.0,
             comeback: None,
             parked: false,
@@ -191,12 +227,14 @@ impl Halver {
     /// Takes a tick of which the job ran for the share `ran`.
     pub fn observe(&mut self, seconds: f64, ran: f64, used: Use) {
         self.unbroken = if ran >= 1.0 { self.unbroken.saturating_add(1) } else { 0 };
-        let (free, tasks) = ((self.unbroken > 1 && self.capped == 0).then_some(used), self.tasks);
-        self.catches_up |= self.unbroken <= 1 && self.is_burst(used);
+        self.follow_backlog(used);
+        let is_free = self.unbroken > 1 && self.capped == 0 && self.backlog != Backlog::Clearing;
+        let (free, tasks) = (is_free.then_some(used), self.tasks);
         match &mut self.hold {
             Some(hold) => {
                 hold.charge(seconds, ran, Speed { used, tasks }, self.catches_up);
-                hold.learn(seconds, Speed { used, tasks }, free);
+                self.catches_up |= hold.learn(seconds, Speed { used, tasks }, free);
+                hold.settle();
             }
             None => {
                 free.into_iter().for_each(|used| self.history.push_front(Speed { used, tasks }));
@@ -205,20 +243,32 @@ impl Halver {
         }
     }
 
+    fn follow_backlog(&mut self, used: Use) {
+        let (moved, is_burst) = (metered(used), self.is_burst(used));
+        self.backlog = match if self.unbroken <= 1 { Backlog::Due } else { self.backlog } {
+            Backlog::Due if moved.disk + moved.network == 0.0 => Backlog::Due,
+            Backlog::Due => Backlog::Clearing,
+            // A burst that lasts as long as a baseline is its new speed.
+            Backlog::Clearing if is_burst && self.unbroken < BASELINES[0] as u32 => {
+                Backlog::Clearing
+            }
+            _ => Backlog::Cleared,
+        };
+        self.catches_up |=
+            is_burst && self.backlog == Backlog::Clearing && self.unbroken <= TRIAL_TICKS;
+    }
+
     /// Takes a tick like [`Halver::observe`], from a caller whose runs are too short for a trial. What
     /// the job used with no baseline may have been its whole backlog, so it then waits. If it moves
     /// such bytes again straight after that, nothing tells how much of its rate it keeps, and it is parked.
     pub fn observe_briefly(&mut self, seconds: f64, ran: f64, used: Use) {
         let cpu = if used.is_notable(Resource::Cpu) { used.cpu } else { 0.0 };
-        let counted = metered(Use { cpu, ..used });
         self.observe(seconds, ran, used);
         let Some(hold) = &mut self.hold else { return };
-        for it in METERED {
-            if counted.of(it) > 0.0 && hold.baseline.used.of(it) == 0.0 {
-                hold.time = Pacer::owing(UNMEASURED_WAIT);
-                hold.parked |= it != Resource::Cpu && hold.comeback.is_some();
-            }
+        if hold.lacks_baseline(Use { cpu, ..used }, &METERED) {
+            hold.time = Pacer::owing(UNMEASURED_WAIT);
         }
+        hold.parked |= hold.lacks_baseline(used, &BYTES) && hold.comeback.is_some();
     }
 
     /// Whether it stays frozen until the floor is lifted.
@@ -229,11 +279,11 @@ impl Halver {
     /// The share of the next tick for which the job may run.
     pub fn share(&self) -> f64 {
         let Some(hold) = &self.hold else { return 1.0 };
-        let owes = hold.metered.iter().chain([&hold.time]).any(|pacer| pacer.debt() > 0.0);
+        let trial_ticks = TRIAL_TICKS + u32::from(self.backlog == Backlog::Clearing);
         match hold.trial {
             _ if hold.parked => 0.0,
-            Some(_) if (1..TRIAL_TICKS).contains(&self.unbroken) => 1.0,
-            _ if owes => 0.0,
+            Some(_) if (1..trial_ticks).contains(&self.unbroken) => 1.0,
+            _ if hold.debt() > 0.0 => 0.0,
             Some(_) => 1.0,
             None => hold.slice.share(),
         }
@@ -256,16 +306,15 @@ impl Halver {
     /// What the job uses when it is free, if that is known.
     pub fn unthrottled(&self) -> Option<Use> {
         if let Some(hold) = &self.hold {
-            return Some(hold.baseline.with(self.tasks)).filter(|&known| known != Use::default());
+            return Some(hold.best_known(self.tasks)).filter(|&known| known != Use::default());
         }
         self.free_use(self.tasks)
     }
 
     fn is_burst(&self, used: Use) -> bool {
-        let free = metered(self.unthrottled().unwrap_or_default());
-        [Resource::Disk, Resource::Network]
-            .into_iter()
-            .any(|it| free.of(it) > 0.0 && used.of(it) > CATCHING_UP * free.of(it))
+        let baseline = self.hold.as_ref().map(|hold| hold.baseline.with(self.tasks));
+        let free = metered(baseline.or_else(|| self.free_use(self.tasks)).unwrap_or_default());
+        BYTES.into_iter().any(|it| free.of(it) > 0.0 && used.of(it) > CATCHING_UP * free.of(it))
     }
 
     fn free_use(&self, tasks: usize) -> Option<Use> {
@@ -284,16 +333,23 @@ impl Hold {
         for (pacer, resource) in self.metered.iter_mut().zip(METERED) {
             let (rate, allowed) = (used.of(resource), baseline.of(resource) * SHARES.of(resource));
             if allowed > 0.0 {
-                let is_lumpy = catches_up && resource != Resource::Cpu;
+                let is_lumpy = (catches_up || self.age < SAVING) && resource != Resource::Cpu;
                 let usual = if is_lumpy { 0.0 } else { allowed * LUMP / seconds };
                 let lump = (rate - usual).max(0.0);
-                cost = cost.max(pacer.charge(rate + 2.0 * lump, allowed, seconds, MAX_DEBT));
+                cost = cost.max(pacer.charge(
+                    rate + (LUMP_COST - 1.0) * lump,
+                    allowed,
+                    seconds,
+                    MAX_DEBT,
+                ));
                 spent = spent.max(rate / allowed * seconds);
             }
         }
         if ran > 0.0 {
             self.slice.adapt(cost);
         }
+        self.unmeasured.charge(seconds, used.zip(baseline, |rate, it| rate * f64::from(it == 0.0)));
+        self.age += seconds;
         self.waited = if ran > 0.0 { 0.0 } else { self.waited + seconds };
         self.comeback = match self.comeback {
             _ if self.waited >= LONG_WAIT => Some((0.0, 0.0)),
@@ -303,25 +359,59 @@ impl Hold {
         self.parked |= self.comeback.is_some_and(|(since, sum)| sum - since > MAX_DEBT);
     }
 
-    /// Finds a baseline for whatever the job has begun to use under the floor.
-    fn learn(&mut self, seconds: f64, Speed { used, tasks }: Speed, free: Option<Use>) {
-        let is_new = |&resource: &Resource| {
-            self.baseline.used.of(resource) == 0.0 && metered(used).of(resource) > 0.0
-        };
+    /// Has the job wait for its unmeasured bytes, once it can afford no more or its trial is over.
+    fn settle(&mut self) {
+        if let Some(wait) = self.unmeasured.take_debt(self.trial.is_none()) {
+            self.wait(wait);
+        }
+    }
+
+    fn wait(&mut self, seconds: f64) {
+        self.time = Pacer::owing(seconds.max(self.time.debt()));
+    }
+
+    fn debt(&self) -> f64 {
+        self.metered.iter().fold(self.time.debt(), |most, pacer| most.max(pacer.debt()))
+    }
+
+    /// Its baseline, or where it has none, the least that its unthrottled use can be.
+    fn best_known(&self, tasks: usize) -> Use {
+        self.baseline.with(tasks).zip(self.unmeasured.least_rate(), or)
+    }
+
+    fn lacks_baseline(&self, used: Use, among: &[Resource]) -> bool {
+        among.iter().any(|&it| self.baseline.used.of(it) == 0.0 && metered(used).of(it) > 0.0)
+    }
+
+    /// Finds a baseline for whatever the job has begun to use under the floor. Returns whether that has
+    /// just shown it to catch up on bytes.
+    fn learn(&mut self, seconds: f64, Speed { used, tasks }: Speed, free: Option<Use>) -> bool {
         let Some(trial) = &mut self.trial else {
-            self.trial = METERED.iter().any(is_new).then(Trial::default);
-            return;
+            self.trial = self.lacks_baseline(used, &METERED).then(Trial::default);
+            return false;
         };
-        trial.observe(seconds, used, free);
-        let Some(found) = trial.outcome() else { return };
-        // It pays for having kept its whole rate in the trial.
+        // No work falls due once the backlog is full.
+        trial.observe(seconds * f64::from(self.waited <= BACKLOG), used, free);
+        // A lower bound does not need the wider margin that bytes have.
+        let steady = self.unmeasured.least_rate().zip(SHARES, |rate, share| rate * SHARE / share);
+        let Some(found) = trial.outcome(steady) else { return false };
+        // It pays for having kept its whole rate in the trial, and for any backlog that it began with.
         for (pacer, resource) in self.metered.iter_mut().zip(METERED) {
             if trial.catches_up(resource) && self.baseline.used.of(resource) == 0.0 {
-                pacer.charge(1.0, SHARE, trial.seconds, MAX_DEBT);
+                let kept =
+                    trial.total.of(resource) / trial.seconds / or(found.of(resource), f64::MAX);
+                pacer.charge(
+                    LUMP_COST * kept.max(1.0),
+                    SHARES.of(resource),
+                    trial.seconds,
+                    MAX_DEBT,
+                );
             }
         }
+        let catches_up = BYTES.into_iter().any(|it| trial.catches_up(it));
         let used = self.baseline.with(tasks).zip(found, or);
         (self.baseline, self.trial) = (Speed { used, tasks }, None);
+        catches_up
     }
 }
 
@@ -341,16 +431,20 @@ impl Trial {
         self.runs.last_chunk::<2>().is_some_and(|runs| runs.iter().all(is_burst))
     }
 
-    /// The job's unthrottled use, once that has been seen.
-    fn outcome(&self) -> Option<Use> {
+    /// The job's unthrottled use, once that has been seen. `steady` is its bytes' rate if it keeps to one.
+    fn outcome(&self, steady: Use) -> Option<Use> {
         let (runs, &(_, last)) = (self.runs.len(), self.runs.last()?);
         let usual = metered(median(self.runs.iter().rev().take(TRIAL_RUNS).map(|run| run.1)));
         let is_starting_up = last.is_notable(Resource::Cpu) && last.cpu > 2.0 * usual.cpu;
         let needed = if is_starting_up { 2 * TRIAL_RUNS } else { TRIAL_RUNS };
         // Work that falls due while the job is frozen shows only in the total.
         let overall = metered(self.total.map(|total| total / self.seconds));
-        let [cpu, disk, network] = METERED
-            .map(|it| or(if self.catches_up(it) { 0.0 } else { usual.of(it) }, overall.of(it)));
+        // But the total has the backlog that it began with too.
+        let overall = overall.zip(steady, |overall, steady| overall.min(or(steady, overall)));
+        let [cpu, disk, network] = METERED.map(|it| {
+            let most = if self.catches_up(it) { overall.of(it) } else { f64::INFINITY };
+            or(usual.of(it).min(most), overall.of(it))
+        });
         let is_over = runs >= needed || METERED.into_iter().any(|it| self.catches_up(it));
         is_over.then_some(Use { cpu, disk, network })
     }

@@ -6,7 +6,7 @@ use tailbound_model::{JobId, Millicores, Mono, Resource, TaskId};
 use tailbound_wire::{BatchUse, Restraint};
 
 use crate::{
-    Limits, SharedLock, TICK, Use, floor,
+    Limits, Pace, SharedLock, TICK, Use, floor,
     halver::Halver,
     history::History,
     pacer::{Pacer, Slice},
@@ -86,9 +86,13 @@ pub(crate) struct Job {
     backlog: f64,
     /// Bytes to and from the disk so far.
     moved: f64,
+    /// The part of `used.disk` that went through paced writeback.
+    paced_disk: f64,
     slice: Slice,
     /// The share of this tick for which it runs.
     running: f64,
+    /// Whether the servers have ordered it frozen.
+    pub is_suspended: bool,
 }
 
 impl Job {
@@ -111,8 +115,10 @@ impl Job {
             pacers: Default::default(),
             backlog: 0.0,
             moved: 0.0,
+            paced_disk: 0.0,
             slice: Slice::WHOLE,
             running: 1.0,
+            is_suspended: false,
         }
     }
 
@@ -137,10 +143,13 @@ impl Job {
         })
     }
 
-    pub fn observe(&mut self, now: Mono, elapsed: Duration, used: Use) {
+    pub fn observe(&mut self, now: Mono, elapsed: Duration, used: Use, paced_disk: f64) {
         let seconds = elapsed.as_secs_f64();
         self.latest.blend(used, seconds / LATEST);
         self.used.blend(used, seconds);
+        self.paced_disk += (paced_disk - self.paced_disk) * seconds.min(1.0);
+        // Paced writeback holds its own bytes to the cap.
+        let unpaced = Use { disk: if self.is_paced() { 0.0 } else { used.disk }, ..used };
         self.moved += used.disk * seconds;
         self.mean_tasks += (self.tasks.len() as f64 - self.mean_tasks) * seconds.min(1.0);
         self.halver.set_context(self.tasks.len(), used, self.caps);
@@ -163,13 +172,18 @@ impl Job {
             let waits = pacer.debt() > BURST || (resource == Resource::Disk && self.backlog > cap);
             *owed = if waits && self.hold == Hold::None { cap } else { 0.0 };
             let allowed = SLACK * cap.max(LEAST_RATE.of(resource) / 2.0);
-            cost = cost.max(pacer.charge(used.of(resource), allowed, seconds, MAX_DEBT));
+            cost = cost.max(pacer.charge(unpaced.of(resource), allowed, seconds, MAX_DEBT));
         }
         let [cpu, disk, network] = owed;
         self.history.add(now, used.zip(Use { cpu, disk, network }, f64::max));
         if self.running > 0.0 {
             self.slice.adapt(cost);
         }
+    }
+
+    /// Whether most of its disk use goes through paced writeback.
+    pub fn is_paced(&self) -> bool {
+        self.paced_disk > self.used.disk / 2.0
     }
 
     /// Whether it has just run into its cap on `resource`.
@@ -212,6 +226,7 @@ impl Job {
             None if self.is_stopping() => {
                 (Use { disk: caps.disk.max(STOPPING_DISK_RATE), ..free.0 }, Hold::None)
             }
+            None if self.is_suspended && hold == Hold::None => (caps, Hold::Frozen),
             None => (caps, hold),
         };
         // A debt is in seconds of the cap, and bytes can get past their knobs in one long run.
@@ -254,7 +269,7 @@ impl Job {
     }
 
     /// Decides its limits until the next tick.
-    pub fn limits(&mut self, floor_on: bool) -> Limits {
+    pub fn limits(&mut self, floor_on: bool, pace: Option<Pace>) -> Limits {
         self.halver.set(floor_on);
         let (stopping, floor) = (self.is_stopping(), self.halver.share());
         let barred = self.level() == 0.0 || self.pacers.iter().any(|it| it.0.debt() > BURST);
@@ -279,6 +294,7 @@ impl Job {
             cores: cpu.filter(|_| self.confined).map(|cores| cores.ceil() as usize),
             cpu_quota: cpu.map(Millicores::from_cores),
             disk_rate: self.knob(Resource::Disk).map(|rate| rate as u64),
+            writeback: pace.filter(|_| self.can_be_stopped()),
             network_rate: self.knob(Resource::Network).map(|rate| rate as u64),
         }
     }

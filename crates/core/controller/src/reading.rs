@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_model::{JobId, JobName, Millicores, Mono, Resource, Target, TaskId};
+use tailbound_model::{JobId, JobKey, Millicores, Mono, Resource, Target, TaskId};
 
-use crate::Piece;
+use crate::{Pace, Piece};
 
 /// A guaranteed task to protect.
 #[derive(Clone, Debug)]
@@ -12,7 +12,7 @@ pub struct Guaranteed {
     /// Its job.
     pub job: JobId,
     /// That job's name.
-    pub name: JobName,
+    pub name: JobKey,
     /// What it was promised.
     pub targets: Vec<Target>,
     /// When its process started.
@@ -38,6 +38,8 @@ pub struct Reading {
     pub unused: Option<Unused>,
     /// The CPU that best-effort jobs waited for. It need not be read at every tick.
     pub waiting_cpu: BTreeMap<JobId, Millicores>,
+    /// The bytes a second of theirs that paced writeback took on.
+    pub paced_disk: BTreeMap<JobId, f64>,
 }
 
 /// A lock that a best-effort job shares with a service.
@@ -65,6 +67,9 @@ pub struct Unused {
 pub struct ServiceReading {
     /// One record for each request that has ended or become overdue.
     pub pieces: Vec<Piece>,
+    /// The requests that have ended, with their whole durations. `pieces` has only an overdue one's
+    /// age so far, which tells that a target was missed and not by how much.
+    pub ended: Vec<Piece>,
     /// Whether it has requests that are not among those, or not in time.
     pub unmeasured: bool,
     /// Whether those are timed by their spans, so that only `waits` show the queues before them.
@@ -145,7 +150,7 @@ pub struct Limits {
     pub frozen: bool,
     /// If it is not, how long it may run before it is stopped for the rest of the tick.
     pub run_for: Option<Duration>,
-    /// How many CPUs it may run on.
+    /// How many CPUs it may run on. All such jobs share the same ones.
     pub cores: Option<usize>,
     /// A cap on its CPU time.
     pub cpu_quota: Option<Millicores>,
@@ -154,6 +159,8 @@ pub struct Limits {
     pub backstop: Option<Millicores>,
     /// Bytes a second to and from disk.
     pub disk_rate: Option<u64>,
+    /// How its buffered writes are sent to the disk, unless that is left to the kernel.
+    pub writeback: Option<Pace>,
     /// Bytes a second on the link.
     pub network_rate: Option<u64>,
 }

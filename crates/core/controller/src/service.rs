@@ -7,7 +7,7 @@ use tailbound_sketch::Summary;
 use tailbound_wire::{Resident, Tail, Work};
 
 use crate::{
-    CLOSE_WAIT, Guaranteed, Piece, ServiceReading, Unused, Use, Waits, budget, evidence,
+    CLOSE_WAIT, Guaranteed, Pace, Piece, ServiceReading, Unused, Use, Waits, budget, evidence,
     recurring::{self, Recurring},
     spikes::Spikes,
     steal::Steal,
@@ -41,7 +41,9 @@ pub(crate) struct Service {
     pub used: Use,
     /// The requests that this tick brought.
     pub fresh: Vec<Piece>,
-    /// If those leave out a wait that this tick's sample of the queues found: the latency of a
+    /// The requests that ended lately, oldest first.
+    ended: VecDeque<Piece>,
+    /// If the fresh ones leave out a wait that this tick's sample of the queues found: the latency of a
     /// request that has it, as a share of the target.
     pub sampled_wait: Option<f64>,
     /// The samples of its queues, while it is timed by its spans.
@@ -68,6 +70,7 @@ impl Service {
             windows: Windows::default(),
             used: Use::default(),
             fresh: Vec::new(),
+            ended: VecDeque::new(),
             sampled_wait: None,
             waits: VecDeque::new(),
             median: Duration::ZERO,
@@ -116,6 +119,11 @@ impl Service {
             self.windows.add_spans(grid.window(piece.at), &piece.spans);
             self.heard = Some(now);
         }
+        // Silence is no recovery, so the last requests stand.
+        if let Some(newest) = reading.ended.iter().map(|piece| piece.at).max() {
+            self.ended.extend(reading.ended);
+            self.ended.retain(|piece| newest.since(piece.at) < WINDOW * RECENT_WINDOWS as u32);
+        }
         (self.fresh, self.unmeasured) = (reading.pieces, reading.unmeasured);
     }
 
@@ -156,6 +164,15 @@ impl Service {
         tail.min(evidence::tail(&longer, targets)).max(if both_over { 1.01 } else { 0.0 })
     }
 
+    /// A tail that is over its target, with overdue requests at their whole durations.
+    fn in_full(&self, tail: f64) -> f64 {
+        if tail <= 1.0 {
+            return tail;
+        }
+        let ended: Summary = self.ended.iter().map(|piece| &piece.spans).collect();
+        tail.max(evidence::tail(&ended, &self.spec.targets))
+    }
+
     /// The queues are sampled so seldom that their tail takes a while to show. It is forgotten
     /// sooner if they have plainly emptied.
     fn recent_waits(&self, now: Mono) -> f64 {
@@ -187,13 +204,20 @@ impl Service {
         }
     }
 
+    /// The writeback that it can bear, if it waits for the disk.
+    pub fn pace(&self) -> Option<Pace> {
+        let busy = self.median.as_secs_f64() * self.rate();
+        self.waits_for(Resource::Disk).then(|| Pace::beside(self.tightest(), self.recent, busy))
+    }
+
     /// Such as "checkout's tail was at 340% of its target (p99 under 25 ms; 96 of 2400 requests
     /// missed it)".
     pub fn describe(&self, requests: &Summary) -> String {
         let targets: Vec<String> = self.spec.targets.iter().map(ToString::to_string).collect();
         let waits = self.waits.back().map(|(now, _)| self.waits_between(*now - 2 * WINDOW, *now));
         let waits = waits.unwrap_or_default();
-        let tail = evidence::tail(requests, &self.spec.targets).max(self.waited(waits));
+        let tail =
+            self.in_full(evidence::tail(requests, &self.spec.targets).max(self.waited(waits)));
         let mut text = format!(
             "{}'s tail was at {:.0}% of its target ({}; {} of {} requests missed it",
             self.spec.name,
@@ -224,7 +248,7 @@ impl Service {
         let tail = if self.recent <= 1.0 && self.unmeasured {
             Tail::Unmeasured
         } else if heard || self.recent > 1.0 || worst > 1.0 {
-            Tail::Measured { recent: self.recent as f32, worst }
+            Tail::Measured { recent: self.in_full(self.recent) as f32, worst }
         } else {
             Tail::Idle
         };
@@ -272,7 +296,7 @@ impl Service {
         (waits.total() + self.median.min(self.tightest() / 2)).div_duration_f64(self.tightest())
     }
 
-    fn tightest(&self) -> Duration {
+    pub fn tightest(&self) -> Duration {
         self.spec.targets.iter().map(|target| target.latency).min().unwrap_or(Duration::MAX)
     }
 }

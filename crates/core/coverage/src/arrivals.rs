@@ -8,8 +8,10 @@ use crate::Flow;
 
 /// Spans older than this on arrival, or none for this long, leave a busy task unmeasured.
 const MAX_SPAN_AGE: Duration = Duration::from_millis(2500);
-/// The longest that an exporter is expected to wait before it tries a lost agent again.
-const EXPORT_BACKOFF: Duration = Duration::from_secs(10);
+/// An exporter waits about as long as its agent has been away before it tries again, within these bounds.
+/// The upper is gRPC's, with its jitter.
+const LEAST_BACKOFF: Duration = Duration::from_secs(10);
+const MOST_BACKOFF: Duration = Duration::from_secs(144);
 /// By this long after any moment of a window, that window has been closed.
 const CLOSED: Duration = WINDOW.saturating_add(Duration::from_millis(350));
 
@@ -18,6 +20,8 @@ pub(crate) struct Arrivals {
     pub started: Mono,
     /// Whether it seems to be serving someone.
     pub busy: bool,
+    /// Whether any of its answers has been seen to succeed.
+    pub has_succeeded: bool,
     /// When spans first came after the agent last started or woke.
     pub heard_again: Option<Mono>,
     last_timely: Option<Mono>,
@@ -48,10 +52,14 @@ impl Arrivals {
         }
     }
 
-    /// Whether its exporter can be trusted to have sent what it held while the agent was away, which
-    /// was until it `returned`. An exporter backs off for seconds, and an idle task never sends.
-    pub fn has_caught_up(&self, now: Mono, returned: Mono) -> bool {
-        let sent = self.heard_again.map_or(returned + EXPORT_BACKOFF, |at| at + CLOSED);
+    /// Whether its exporters can be trusted to be sending again, after the agent has `returned` from a
+    /// brief pause or from an `absence`. Each of a task's processes backs off by itself from an absent
+    /// agent, so one that is heard says nothing of the others.
+    pub fn has_caught_up(&self, now: Mono, returned: Mono, absence: Option<Duration>) -> bool {
+        let sent = match absence {
+            Some(absence) => returned + absence.clamp(LEAST_BACKOFF, MOST_BACKOFF) + CLOSED,
+            None => self.heard_again.map_or(returned + LEAST_BACKOFF, |at| at + CLOSED),
+        };
         self.started >= returned || now >= sent
     }
 }

@@ -1,7 +1,8 @@
 //! Finding two bad windows in a row among a task's records, as the servers will count them.
 //!
 //! The controller hears of a late request once, as soon as it is overdue. So a burst that takes many
-//! seconds to drain is one bad window there, and many in the history.
+//! seconds to drain is one bad window there, and many in the history. Nor does it hear of the series that
+//! does not count, which is searched by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,17 +23,20 @@ struct Window {
 impl Window {
     fn is_bad(&self) -> bool {
         let mut tallies = self.requests.tallies().iter();
-        tallies.any(|tally| tally.target.quantile.breaks_window(tally.missed, tally.judged))
+        tallies
+            .any(|tally| tally.target.quantile.breaks_window(tally.missed, self.requests.count()))
     }
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Breaches(BTreeMap<(TaskId, JobId, u64), Window>);
+pub(crate) struct Breaches(BTreeMap<((TaskId, bool), JobId, u64), Window>);
 
 impl Breaches {
     pub fn add(&mut self, task: TaskId, job: JobId, records: &Records) {
-        for piece in records.at_port.iter().chain(&records.by_span) {
-            self.0.entry((task, job, piece.second)).or_default().requests.merge(&piece.spans);
+        let counted = records.at_port.iter().chain(&records.by_span).map(|piece| (piece, true));
+        for (piece, counts) in counted.chain(records.uncounted.iter().map(|piece| (piece, false))) {
+            let window = self.0.entry(((task, counts), job, piece.second)).or_default();
+            window.requests.merge(&piece.spans);
         }
     }
 
@@ -60,13 +64,18 @@ fn each_pair_of_bad_windows_is_found_once_when_the_second_has_closed() {
     use tailbound_model::{Mono, Quantile, Target};
 
     let target = Target { quantile: Quantile::P99, latency: Duration::from_millis(100) };
-    let (mut breaches, mut found) = (Breaches::default(), Vec::new());
-    for (second, millis) in (10..).zip([900, 1, 900, 900, 900, 1]) {
-        let mut recorder = tailbound_sketch::Recorder::new(&[target]);
-        (0..10).for_each(|_| recorder.record(Duration::from_millis(millis), false));
-        let piece = tailbound_requests::Piece { second, at: Mono(0), spans: recorder.summary() };
-        breaches.add(TaskId(1), JobId(1), &Records { at_port: vec![piece], ..Records::default() });
-        found.extend([second; 2].into_iter().filter(|&open| !breaches.take(open).is_empty()));
+    for counts in [true, false] {
+        let (mut breaches, mut found) = (Breaches::default(), Vec::new());
+        for (second, millis) in (10..).zip([900, 1, 900, 900, 900, 1]) {
+            let mut recorder = tailbound_sketch::Recorder::new(&[target]);
+            (0..10).for_each(|_| recorder.record(Duration::from_millis(millis), false));
+            let piece =
+                tailbound_requests::Piece { second, at: Mono(0), spans: recorder.summary() };
+            let mut records = Records::default();
+            if counts { &mut records.at_port } else { &mut records.uncounted }.push(piece);
+            breaches.add(TaskId(1), JobId(1), &records);
+            found.extend([second; 2].into_iter().filter(|&open| !breaches.take(open).is_empty()));
+        }
+        assert_eq!(found, [14, 15]);
     }
-    assert_eq!(found, [14, 15]);
 }

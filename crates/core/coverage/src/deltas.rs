@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tailbound_feed::JobWindow;
 use tailbound_model::{JobId, Mono, TaskId};
-use tailbound_requests::Records;
+use tailbound_requests::{Records, Unknown};
 use tailbound_sketch::Source;
 
 use crate::{
@@ -25,11 +25,8 @@ const MAX_AHEAD: u64 = 70;
 /// What shows that all of a task's requests have been counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Basis {
-    /// Its ports, at which none has been missed from this fleet second on.
-    Port {
-        /// That second.
-        since: u64,
-    },
+    /// Its ports.
+    Port,
     /// Its exporter's having sent every span.
     Spans,
     /// The same, but its ports may have requests that nobody sees, so only once it has sent a span.
@@ -47,7 +44,9 @@ pub struct Sender {
     pub job: JobId,
     /// What its count of requests rests on.
     pub basis: Basis,
-    /// The first fleet second of which records may still be held back, waiting to be paired.
+    /// Before this fleet second, its ports have missed requests or it has changed sources.
+    pub since: u64,
+    /// The first fleet second of which records may still be held back.
     pub settled: u64,
     /// The share of its requests that its sampler records.
     pub share: f32,
@@ -65,7 +64,7 @@ struct Task {
     watched: Vec<(u64, JobId)>,
     /// The latest seconds that rested on its spans, and that its exporter has not vouched for.
     unproven: Vec<(u64, JobId)>,
-    /// For each recent second, the requests that were counted and those that are unknown.
+    /// For each recent second, all its requests, and those whose times or outcomes are unknown.
     counts: BTreeMap<u64, (u64, u64)>,
 }
 
@@ -73,7 +72,7 @@ impl Task {
     /// The share of a second's requests that are not unknown.
     fn known(&self, second: u64) -> f32 {
         match self.counts.get(&second) {
-            Some(&(counted, unknown @ 1..)) => counted as f32 / (counted + unknown) as f32,
+            Some(&(all, unknown @ 1..)) => all.saturating_sub(unknown) as f32 / all as f32,
             _ => 1.0,
         }
     }
@@ -103,14 +102,14 @@ impl Deltas {
         for piece in &records.at_port {
             self.window(piece.second, job).series.add_requests(&piece.spans, Source::Port);
         }
-        for &(second, count) in records.unread.iter().chain(&records.unknown) {
-            self.window(second, job).series.add_unread(count);
+        for (&second, Unknown { unread, unsure, unseen }) in &records.unknown {
+            self.window(second, job).series.add_unread(unread + unsure + unseen);
         }
         let counted = records.at_port.iter().chain(&records.by_span);
         let counted = counted.map(|piece| (piece.second, piece.spans.count(), 0));
-        for (second, counted, unknown) in
-            counted.chain(records.unknown.iter().map(|&(second, count)| (second, 0, count)))
-        {
+        let unknown =
+            records.unknown.iter().map(|(&at, it)| (at, it.unseen, it.unseen + it.unsure));
+        for (second, counted, unknown) in counted.chain(unknown) {
             let counts = self.tasks.entry(task).or_default().counts.entry(second).or_default();
             *counts = (counts.0 + counted, counts.1 + unknown);
         }
@@ -157,7 +156,7 @@ impl Deltas {
             task.exported.retain(|one| one.second.abs_diff(second) <= FIRST_SPAN);
             match sender.basis {
                 Basis::Spans => task.unproven.push((second, sender.job)),
-                Basis::Port { .. } if task.exporter.give_way() => {
+                Basis::Port if task.exporter.give_way() => {
                     task.watched.append(&mut task.unproven);
                 }
                 _ => task.unproven.clear(),
@@ -167,12 +166,9 @@ impl Deltas {
             task.exported.extend(exported);
             // Later seconds are from before a step back of fleet time.
             task.watched.retain(|&(earlier, _)| earlier < second);
-            if let Basis::Port { since } = sender.basis {
-                task.watched.push((second, sender.job));
-                task.watched.retain(|&(second, _)| second >= since);
-            } else if sender.basis == Basis::Neither {
-                task.watched.clear();
-            }
+            task.watched.extend((sender.basis == Basis::Port).then_some((second, sender.job)));
+            task.watched.retain(|it| it.0 >= sender.since && sender.basis != Basis::Neither);
+            task.exported.iter_mut().for_each(|one| one.by_spans &= one.second >= sender.since);
             self.vouch(&mut task, sender.settled);
             self.tasks.insert(sender.task, task);
         }
@@ -214,6 +210,7 @@ mod tests {
         task: TaskId(1),
         job: JobId(1),
         basis: Basis::Spans,
+        since: 0,
         settled: u64::MAX,
         share: 1.0,
         flow: Flow::Timely,
@@ -356,7 +353,7 @@ mod tests {
     fn a_task_with_no_spans_is_covered_once_for_the_seconds_before_its_first_request() {
         let (mut deltas, mut covered) = (Deltas::default(), Vec::new());
         for second in 10..30 {
-            let basis = if second < 20 { Basis::Spans } else { Basis::Port { since: 0 } };
+            let basis = if second < 20 { Basis::Spans } else { Basis::Port };
             let flow = if (15..20).contains(&second) { Flow::Silent } else { Flow::Timely };
             let windows = deltas.close(second, [Sender { basis, flow, ..SENDER }]);
             covered.extend(
@@ -372,10 +369,12 @@ mod tests {
         let (mut deltas, mut recorder) = (Deltas::default(), Recorder::default());
         recorder.record(Duration::from_millis(1), false);
         let at_port = vec![Piece { second: 10, at: Mono(0), spans: recorder.summary() }];
-        let records = Records { at_port, unknown: vec![(10, 3), (11, 2)], ..Records::default() };
+        let unseen = |unseen| Unknown { unseen, ..Unknown::default() };
+        let unknown = [(10, unseen(3)), (11, unseen(2))].into();
+        let records = Records { at_port, unknown, ..Records::default() };
         deltas.add(Mono(0), TaskId(1), JobId(1), &records);
         let found = [10, 11, 12].map(|second| {
-            let sender = Sender { basis: Basis::Port { since: 0 }, ..SENDER };
+            let sender = Sender { basis: Basis::Port, ..SENDER };
             let window = deltas.close(second, [sender]).pop().unwrap();
             (window.measured, window.series.unread())
         });
@@ -402,8 +401,8 @@ mod tests {
     fn a_port_vouches_for_a_second_once_it_has_settled_unless_packets_were_lost() {
         let (mut deltas, mut covered) = (Deltas::default(), Vec::new());
         for second in 10..20 {
-            let basis = Basis::Port { since: if second < 15 { 0 } else { 17 } };
-            let sender = Sender { basis, settled: second, flow: Flow::Silent, ..SENDER };
+            let (basis, since) = (Basis::Port, if second < 15 { 0 } else { 17 });
+            let sender = Sender { basis, since, settled: second, flow: Flow::Silent, ..SENDER };
             for window in deltas.close(second, [sender]) {
                 assert_eq!(window.spans_measured, 0.0);
                 covered.extend((window.measured == 1.0).then_some((window.second, second)));

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use tailbound_feed::JobWindow;
+use tailbound_feed::{FleetTime, JobWindow};
 use tailbound_model::{JobId, Mono, TaskId, Version, WINDOW};
 use tailbound_requests::Records;
 
@@ -17,8 +17,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 const BRIEF_PAUSE: Duration = Duration::from_secs(5);
 /// After a pause, at most this many missed windows are closed.
 const MAX_CATCH_UP: u64 = 60;
-/// Fleet time that moves by this many seconds more or less than have passed has not stepped.
-const JITTER: u64 = 2;
+/// Fleet time that moves by more than this has stepped. The fastest slew moves it by 21 ms between two pulses.
+const SLEW_MS: u64 = 50;
 
 /// What one host has yet to report, and what it knows of its tasks' exporters.
 #[derive(Debug)]
@@ -28,43 +28,44 @@ pub struct Reporter {
     tasks: BTreeMap<TaskId, Arrivals>,
     /// The first fleet second that has not been closed.
     open: u64,
-    /// The tick at which it became the first.
-    opened: Mono,
+    /// Fleet time as it was at the last close.
+    fleet: FleetTime,
     /// Seconds before this one had requests under other numbers, since fleet time stepped in them, or under no agent.
     whole_from: u64,
     /// Whether the receiver has closed, so that no further window can be complete.
     finished: bool,
     last_tick: Mono,
-    /// Since when ticks have come without a pause, and what the gap before that did to the spans.
+    /// Since when ticks have come without a pause, and how long the gap before that was, unless it was brief.
     watching_since: Mono,
-    interruption: Flow,
+    absence: Option<Duration>,
     /// The assignment that the last digest reflected, and those applied since, with their times.
     reflects: Version,
     applied: VecDeque<(Mono, Version)>,
 }
 
 impl Reporter {
-    /// One that starts in the fleet second `open`.
-    pub fn new(now: Mono, open: u64) -> Self {
+    /// One whose first window is the present second of `fleet` time.
+    pub fn new(now: Mono, fleet: FleetTime) -> Self {
         Self {
             deltas: Deltas::default(),
             breaches: Breaches::default(),
             tasks: BTreeMap::new(),
-            open,
-            opened: now,
+            open: fleet.second(now),
+            fleet,
             whole_from: 0,
             finished: false,
             last_tick: now,
             watching_since: now,
-            interruption: Flow::Broken,
+            absence: Some(Duration::ZERO),
             reflects: Version::default(),
             applied: VecDeque::new(),
         }
     }
 
-    /// Another agent has left tasks. One that ended since may have served in this one's first second, unseen.
-    pub fn follow_another(&mut self) {
-        self.whole_from = self.open + 1;
+    /// Another agent has left tasks, at most this `absence` ago. One that ended since may have served in
+    /// this one's first second, unseen.
+    pub fn follow_another(&mut self, absence: Duration) {
+        (self.whole_from, self.absence) = (self.open + 1, Some(absence));
     }
 
     /// A committed task has a new process, or has been adopted with one that `started` earlier.
@@ -83,7 +84,7 @@ impl Reporter {
         let elapsed = now.since(std::mem::replace(&mut self.last_tick, now));
         if elapsed > PAUSE {
             self.watching_since = now;
-            self.interruption = if elapsed <= BRIEF_PAUSE { Flow::Late } else { Flow::Broken };
+            self.absence = (elapsed > BRIEF_PAUSE).then_some(elapsed);
             self.tasks.values_mut().for_each(|arrivals| arrivals.heard_again = None);
         }
     }
@@ -94,6 +95,7 @@ impl Reporter {
         self.breaches.add(task, job, records);
         if let Some(arrivals) = self.tasks.get_mut(&task) {
             arrivals.busy = busy;
+            arrivals.has_succeeded = arrivals.has_succeeded || records.show_a_success;
             let spans = records.by_span.iter().chain(&records.other_spans);
             spans.for_each(|piece| arrivals.hear(self.last_tick, piece.at));
         }
@@ -109,17 +111,23 @@ impl Reporter {
         self.tasks.get(&task).is_some_and(Arrivals::has_spans)
     }
 
-    /// Closes the seconds before `open`, and returns each with what is to be sent. If there are any,
+    /// Whether any answer of the task has been seen to succeed.
+    pub fn has_succeeded(&self, task: TaskId) -> bool {
+        self.tasks.get(&task).is_some_and(|arrivals| arrivals.has_succeeded)
+    }
+
+    /// Closes the seconds that ended by `due`, and returns each with what is to be sent. If there are any,
     /// it asks for the `senders`, whose flow need only say whether exports were rejected.
     pub fn close(
         &mut self,
-        open: u64,
+        fleet: FleetTime,
+        due: Mono,
         senders: impl FnOnce() -> Vec<Sender>,
     ) -> Vec<(u64, Vec<JobWindow>)> {
+        let (open, before) = (fleet.second(due), std::mem::replace(&mut self.fleet, fleet));
         // The seconds that a step skips were never lived, and those that it repeats are new ones.
-        let lived = self.last_tick.since(self.opened).as_secs();
-        if self.open > open + JITTER || open > self.open + lived + 1 + JITTER {
-            (self.open, self.opened, self.whole_from) = (open, self.last_tick, open + 2);
+        if fleet.millis(due).0.abs_diff(before.millis(due).0) > SLEW_MS {
+            (self.open, self.whole_from) = (open, open + 2);
             self.deltas.forget_seconds();
             self.breaches = Breaches::default();
         }
@@ -128,19 +136,14 @@ impl Reporter {
         }
         let senders: Vec<_> = senders().into_iter().map(|sender| self.weigh(sender)).collect();
         let seconds = std::mem::replace(&mut self.open, open).max(open - MAX_CATCH_UP)..open;
-        self.opened = self.last_tick;
         let close = |second| {
-            let missed = |&(sender, has_spans): &(Sender, bool)| {
+            let missed = |&sender: &Sender| {
                 // Windows that were missed may have gaps, unless a brief pause explains them.
                 let pause = if sender.flow == Flow::Timely { 1 } else { BRIEF_PAUSE.as_secs() };
                 let flow = if second + pause + 1 < open { Flow::Broken } else { sender.flow };
-                let basis = match sender.basis {
-                    Basis::Port { since } if second < since && has_spans => Basis::Spans,
-                    basis => basis,
-                };
                 match second < self.whole_from {
                     true => Sender { flow: Flow::Broken, basis: Basis::Neither, ..sender },
-                    false => Sender { flow, basis, ..sender },
+                    false => Sender { flow, ..sender },
                 }
             };
             (second, self.deltas.close(second, senders.iter().map(missed)))
@@ -153,16 +156,16 @@ impl Reporter {
         self.breaches.take(self.open)
     }
 
-    /// The sender with its true flow, and whether it has spans.
-    fn weigh(&self, sender: Sender) -> (Sender, bool) {
+    /// The sender with its true flow.
+    fn weigh(&self, sender: Sender) -> Sender {
         let arrivals = self.tasks.get(&sender.task);
-        let caught_up =
-            arrivals.is_some_and(|it| it.has_caught_up(self.last_tick, self.watching_since));
-        let flow =
-            self.flow(sender.task).max(if caught_up { Flow::Timely } else { self.interruption });
+        let caught_up = arrivals
+            .is_some_and(|it| it.has_caught_up(self.last_tick, self.watching_since, self.absence));
+        let interruption = if self.absence.is_some() { Flow::Broken } else { Flow::Late };
+        let flow = self.flow(sender.task).max(if caught_up { Flow::Timely } else { interruption });
         // An exporter that is behind, and is turned away too, may give up.
         let flow = if flow == Flow::Timely { flow } else { flow.max(sender.flow) };
-        (Sender { flow, ..sender }, self.has_spans(sender.task))
+        Sender { flow, ..sender }
     }
 
     /// Takes the records of the windows that are still open, and leaves those windows uncovered.

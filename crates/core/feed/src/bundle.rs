@@ -41,8 +41,24 @@ impl JobWindow {
     }
 }
 
+/// A delta has no second that lies further ahead of its making.
+pub(crate) const MAX_AHEAD_SECONDS: u64 = 30;
+
 /// No job has this number. Its cell adds up all batch jobs, of which thousands may end in a second.
 pub const ALL_BATCH: JobId = JobId(0);
+
+/// No job's number has this bit.
+const CALLED: u64 = 1 << 62;
+
+/// The number of the cells that hold a job's requests as its callers' routers saw them.
+pub fn called(job: JobId) -> JobId {
+    JobId(job.0 | CALLED)
+}
+
+/// The job behind a number that [`called`] gave.
+pub fn callee_of(number: JobId) -> Option<JobId> {
+    (number.0 & CALLED != 0).then_some(JobId(number.0 & !CALLED))
+}
 
 /// Attempts at batch tasks that have ended, and the CPU time that they took.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,22 +109,48 @@ pub struct Cell {
     pub spans_measured: u64,
     /// Only in the cell of [`ALL_BATCH`].
     pub attempts: Attempts,
+    /// Only in one second of a [`called`] job: the counts of the caller with the most misses.
+    #[serde(default)]
+    pub worst_caller: Box<[Tally]>,
 }
 
 impl Cell {
     /// Whether these requests, as one window, are over a target.
     pub(crate) fn is_bad(&self) -> bool {
+        let (requests, unread) = (self.series.requests(), self.series.unread());
         let breaks =
-            |tally: &Tally| tally.target.quantile.breaks_window(tally.missed, tally.judged);
-        self.series.requests().tallies().iter().any(breaks)
+            |it: &Tally| it.target.quantile.breaks_window(it.missed, requests.promised(it, unread));
+        requests.tallies().iter().any(breaks)
+    }
+
+    /// The worst caller's counts, for each target on which the other callers contradict it.
+    pub(crate) fn disputed(&self) -> impl Iterator<Item = &Tally> {
+        self.worst_caller.iter().filter(|own| {
+            self.series.requests().tally(own.target).is_some_and(|all| {
+                own.target.quantile.is_outlier((own.missed, own.judged), (all.missed, all.judged))
+            })
+        })
+    }
+
+    /// Whether they are that, or would be if there were more of their like.
+    pub(crate) fn is_over_target(&self) -> bool {
+        self.is_bad() || self.series.requests().is_breach()
     }
 
     pub(crate) fn merge(&mut self, other: &Cell) {
         self.series.merge(&other.series);
+        self.merge_all_but_series(other);
+    }
+
+    pub(crate) fn merge_all_but_series(&mut self, other: &Cell) {
+        let misses = |it: &[Tally]| it.iter().map(|it| (it.missed, it.judged)).max();
+        if misses(&other.worst_caller) > misses(&self.worst_caller) {
+            self.worst_caller.clone_from(&other.worst_caller);
+        }
         self.add_counts(other);
     }
 
-    /// Adds everything of `other` but its series.
+    /// Adds everything of `other` but its series and its worst caller.
     pub(crate) fn add_counts(&mut self, other: &Cell) {
         self.attempts.merge(other.attempts);
         self.spans_measured = self.spans_measured.saturating_add(other.spans_measured);
@@ -159,13 +201,27 @@ pub struct Bundle {
     /// Their requests, by fleet second and job.
     pub cells: BTreeMap<(u64, JobId), Cell>,
     /// The latest second in which one of them was made by a host that had learned fleet time, or 0.
-    /// It and what follows come last, since deltas that earlier agents left on the disk lack them.
     pub dated: u64,
     /// Earlier starts of their hosts, each with the closed seconds that are still being resent for it.
     pub resending: Vec<(Incarnation, Range<u64>)>,
 }
 
 impl Bundle {
+    /// Gives every second in it the date that `date` says.
+    pub(crate) fn redate(&mut self, date: impl Fn(u64) -> u64) {
+        for ((second, job), cell) in std::mem::take(&mut self.cells) {
+            self.add((date(second), job), cell);
+        }
+        for one in &mut self.contributors {
+            let closed = one.closes.iter_mut().map(|(second, _)| second);
+            let bad = one.bad.iter_mut().map(|(second, _)| second);
+            let vouched = one.vouches.iter_mut().map(|vouch| &mut vouch.second);
+            for second in closed.chain(bad).chain(vouched).chain([&mut one.made]) {
+                *second = date(*second);
+            }
+        }
+    }
+
     pub(crate) fn add(&mut self, key: (u64, JobId), cell: Cell) {
         match self.cells.entry(key) {
             Entry::Occupied(ours) => ours.into_mut().merge(&cell),

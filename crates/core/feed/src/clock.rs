@@ -6,15 +6,16 @@
 //! Spans are stamped by their host's clock, so a host corrects that clock by whole seconds only. Then
 //! no error in its estimate can move a span across the edge of a window.
 //!
-//! A beacon shows only that a server's clock is *at least* so far on, since it may be late. So a host
-//! follows beacons forward at once, but back only when a round trip has ruled out delay.
+//! A beacon shows only that a server's clock is *at least* so far on, since it may be late. So a node
+//! follows beacons forward at once, but back only when a round trip has ruled out delay. A host asks the servers
+//! for that, and a server has its peers echo its beacons.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, Mono, UnixMillis};
 
-use crate::{Beacon, TimeAnswer};
+use crate::{Beacon, Echo, TimeAnswer, Timing};
 
 const NANOS_PER_MILLI: i64 = 1_000_000;
 const NANOS_PER_SECOND: i64 = 1_000 * NANOS_PER_MILLI;
@@ -58,6 +59,16 @@ impl FleetTime {
         self.millis(at).0 / 1000
     }
 
+    /// The fleet second that begins closest to `at`.
+    pub(crate) fn nearest_second(self, at: Mono) -> u64 {
+        self.second(at + Duration::from_millis(500))
+    }
+
+    /// By how many whole seconds this is ahead of `other`.
+    pub(crate) fn seconds_ahead_of(self, other: Self) -> i64 {
+        whole_seconds(self.offset.saturating_sub(other.offset)) / NANOS_PER_SECOND
+    }
+
     /// When a fleet second begins.
     pub fn start_of(self, second: u64) -> Mono {
         Mono(second.saturating_mul(NANOS_PER_SECOND as u64).saturating_add_signed(-self.offset))
@@ -74,6 +85,8 @@ struct ServerClock {
     replica: (Incarnation, FleetTime),
     /// The most that the offset can be, if a round trip has shown that since the doubt arose.
     ceiling: Option<i64>,
+    /// When its latest beacon was sent, if that asked for an echo.
+    asked: Option<Mono>,
 }
 
 impl ServerClock {
@@ -92,6 +105,8 @@ impl ServerClock {
 pub struct FleetClock {
     servers: BTreeMap<HostName, ServerClock>,
     time: FleetTime,
+    /// The latest reading of the node's own wall clock.
+    own: FleetTime,
     is_hosts: bool,
     /// Whether the clocks of most servers have been heard to give `time`.
     is_agreed: bool,
@@ -102,12 +117,13 @@ pub struct FleetClock {
 }
 
 impl FleetClock {
-    /// A server's, which labels no span and so takes beacons at their word. It starts from the
+    /// A server's, which labels no span and so moves by any amount. It starts from the
     /// node's own wall clock, as [`FleetTime::at`] gives it.
     pub fn new(own: FleetTime) -> Self {
         Self {
             servers: BTreeMap::new(),
             time: own,
+            own,
             is_hosts: false,
             is_agreed: false,
             is_learned: false,
@@ -128,6 +144,18 @@ impl FleetClock {
             self.ask_at = Some(now + ASK_INTERVAL);
         }
         due
+    }
+
+    /// For a server's next beacon.
+    pub fn timing(&self) -> Timing {
+        let echo = |it: &ServerClock| Some(Echo { replica: it.replica.0, sent: it.asked? });
+        let echoes = self.servers.values().filter_map(echo).collect();
+        Timing { held_ms: 0, asks: self.ask_at.is_some(), echoes }
+    }
+
+    /// The node's own wall clock.
+    pub(crate) fn own(&self) -> FleetTime {
+        self.own
     }
 
     /// Takes an answer. It has its effect with the next beacons.
@@ -169,14 +197,23 @@ impl FleetClock {
         beacons: &[Beacon],
     ) {
         if beacons.iter().any(|beacon| beacon.replica == replica) {
-            self.handle_beacons(now, own, beacons);
+            self.note(now, beacons);
+            beacons.iter().for_each(|beacon| self.note_echo(replica, beacon));
+            self.follow(now, own, beacons);
         }
     }
 
     /// Takes beacons that have just arrived, and a new reading of the node's own wall clock.
     pub fn handle_beacons(&mut self, now: Mono, own: FleetTime, beacons: &[Beacon]) {
+        self.note(now, beacons);
+        self.follow(now, own, beacons);
+    }
+
+    fn note(&mut self, now: Mono, beacons: &[Beacon]) {
         for beacon in beacons {
-            let offset = FleetTime::at(now, beacon.wall).offset;
+            let least = UnixMillis(beacon.wall.0.saturating_add(beacon.timing.held_ms));
+            let (offset, asked) =
+                (FleetTime::at(now, least).offset, beacon.timing.asks.then_some(beacon.sent));
             let replica = (beacon.replica, FleetTime::at(beacon.sent, beacon.wall));
             let new = ServerClock {
                 period_began: now,
@@ -184,33 +221,76 @@ impl FleetClock {
                 highest_before: offset,
                 replica,
                 ceiling: None,
+                asked,
             };
             match self.servers.get_mut(&beacon.name) {
                 Some(clock) if clock.was_set_back(replica.1) => *clock = new,
                 Some(clock) if now.since(clock.period_began) < PERIOD => {
                     (clock.highest, clock.replica) = (clock.highest.max(offset), replica);
+                    clock.asked = asked;
                 }
                 Some(clock) => *clock = ServerClock { highest_before: clock.highest, ..new },
                 None => drop(self.servers.insert(beacon.name.clone(), new)),
             }
         }
         self.servers.retain(|_, clock| now.since(clock.period_began) < MEMORY);
+    }
 
+    /// A beacon that echoes one of this `replica`'s was sent after that.
+    fn note_echo(&mut self, replica: Incarnation, beacon: &Beacon) {
+        let Some(clock) = self.servers.get_mut(&beacon.name) else { return };
+        let echo = beacon.timing.echoes.iter().find(|echo| echo.replica == replica);
+        let ceiling = match beacon.replica == replica {
+            true => Some(clock.floor()),
+            false => echo.map(|echo| FleetTime::at(echo.sent, beacon.wall).offset),
+        };
+        clock.ceiling = clock.ceiling.into_iter().chain(ceiling).min();
+    }
+
+    fn follow(&mut self, now: Mono, own: FleetTime, beacons: &[Beacon]) {
+        self.own = own;
         let (own, floor) = (own.offset, self.median(own.offset, ServerClock::floor));
         let offset = match self.is_hosts {
             true => own.saturating_add(self.correction(now, own, floor)),
-            false if floor.abs_diff(own) <= AGREEMENT as u64 => own,
-            false => floor,
+            false => self.servers_offset(now, own, floor),
         };
         if offset.abs_diff(self.time.offset) >= SMALLEST_STEP as u64 {
             self.time = FleetTime { offset };
         }
-        self.is_learned |= !self.servers.is_empty() && self.ask_at.is_none();
+        // Behind a slow link, a round trip leaves the doubt, and shows that nothing better can be had.
+        let is_answered = self.median(own, |clock| clock.ceiling.unwrap_or(i64::MAX)) < i64::MAX;
+        let is_known = self.ask_at.is_none() || is_answered;
+        self.is_learned |= !self.servers.is_empty() && is_known;
         let servers = beacons.iter().map(|beacon| beacon.servers).max().unwrap_or(0);
         let is_near =
             |clock: &&ServerClock| clock.floor().abs_diff(offset) <= NANOS_PER_SECOND as u64;
         let most_agree = 2 * self.servers.values().filter(is_near).count() > servers;
-        self.is_agreed |= servers > 0 && (most_agree || self.servers.len() >= servers);
+        let all_heard = self.servers.len() >= servers && self.ask_at.is_none();
+        self.is_agreed |= servers > 0 && (most_agree || all_heard);
+    }
+
+    /// A server's offset, when the fleet's is at least `floor`.
+    fn servers_offset(&mut self, now: Mono, own: i64, floor: i64) -> i64 {
+        let or_own =
+            |offset: i64| if offset.abs_diff(own) <= AGREEMENT as u64 { own } else { offset };
+        let held = or_own(self.time.offset);
+        let ceiling = |clock: &ServerClock| clock.ceiling.unwrap_or(held).max(clock.floor());
+        let behind = held.saturating_sub(AGREEMENT);
+        let offset = if or_own(floor) == own || self.median(own, ceiling) < behind {
+            or_own(floor)
+        } else if floor >= behind {
+            floor.max(held)
+        } else {
+            self.ask_at.get_or_insert(now);
+            return held;
+        };
+        self.end_doubt();
+        offset
+    }
+
+    fn end_doubt(&mut self) {
+        self.ask_at = None;
+        self.servers.values_mut().for_each(|clock| clock.ceiling = None);
     }
 
     /// The whole seconds to add to a host's `own` offset, when the fleet's is at least `floor`.
@@ -230,8 +310,7 @@ impl FleetClock {
             self.ask_at.get_or_insert(now);
             return held;
         };
-        self.ask_at = None;
-        self.servers.values_mut().for_each(|clock| clock.ceiling = None);
+        self.end_doubt();
         correction
     }
 

@@ -10,26 +10,39 @@
 //! yield what is due; the caller owns the connections and the clocks.
 
 mod attachment;
+mod backoff;
 mod bundle;
 mod clock;
 mod diff;
 mod host;
 mod hub;
+mod load;
 mod message;
+mod question;
 mod relay;
 
 pub use attachment::{Attachment, HOST_PATIENCE, Quality, RELAY_PATIENCE};
-pub use bundle::{ALL_BATCH, Attempts, Bundle, Cell, Contributor, JobWindow, Vouch};
+pub use backoff::Backoff;
+pub use bundle::{
+    ALL_BATCH, Attempts, Bundle, Cell, Contributor, JobWindow, Vouch, called, callee_of,
+};
 pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
 pub use host::{HostEvent, HostFeed, Lease, Spill, Unsent};
 pub use hub::{
-    Account, Checkpoint, Excerpt, Header, Hearsay, History, HistoryCounts, HistoryPiece, Measured,
-    Named, Reading, Recent, Request, Service, Shelf, Slice, Snapshot, Spell, Stored, Tier, Tracker,
-    TrackerEvent, Verdicts, Window, Worst,
+    Account, Checkpoint, Excerpt, Header, Hearsay, History, HistoryCounts, HistoryPiece, Joiner,
+    Measured, Named, Reading, Recent, Request, SILENT_AFTER, Service, Shelf, Slice, Snapshot,
+    Spell, Stored, Tier, Tracker, TrackerEvent, Verdicts, Window, Worst,
 };
+pub use load::{Load, Probe};
 pub use message::{
-    BEACON_INTERVAL, Beacon, Channel, Down, Echo, FloorOrder, FromHost, LinkId, LogChunk, LogQuery,
-    Member, Opening, Piece, Position, Progress, TimeAnswer, ToHost, Up, WindowQuery,
+    AccountQuery, BEACON_INTERVAL, Beacon, Channel, Down, Echo, FloorOrder, FromHost, LinkId,
+    LogChunk, LogQuery, Member, Opening, Piece, Position, Progress, TimeAnswer, Timing, ToHost, Up,
+    WindowQuery,
 };
-pub use relay::{Child, MERGE_INTERVAL, Merger, Pace, Router};
+pub use question::{Answer, Question, RouteReport, TaskUse};
+pub use relay::{
+    Backlog, Child, Envelope, LIMIT_INTERVAL, Lag, MERGE_INTERVAL, Merger, PROBE_INTERVAL, Pace,
+    Router, Topic,
+};
+pub use tailbound_routing::RouterReport;

@@ -1,14 +1,14 @@
 //! What travels up and down the hierarchy.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, Incarnation, JobId, Mono, TaskId, UnixMillis, Version};
+use tailbound_model::{HostName, Incarnation, JobId, JobKey, Mono, TaskId, UnixMillis, Version};
 use tailbound_sketch::Which;
-use tailbound_wire::{Assignment, Digest, Hello, Report};
+use tailbound_wire::{Assignment, CallReport, Digest, Hello, Report};
 
-use crate::{AssignmentDiff, Bundle};
+use crate::{AssignmentDiff, Bundle, Load, Probe};
 
 /// How often replicas send beacons and relays pass them on. It adds to every measurement's age.
 pub const BEACON_INTERVAL: Duration = Duration::from_millis(50);
@@ -41,6 +41,19 @@ pub enum Opening {
     Progress,
     /// A replica has not heard these hosts lately, and asks how long ago a peer did.
     Silent(Vec<HostName>),
+    /// A replica asks for a peer's account, which may have what a dead agent sent only there.
+    Account(AccountQuery),
+}
+
+/// A request for every promise and all batch work over one period.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AccountQuery {
+    /// The period, in fleet seconds.
+    pub seconds: Range<u64>,
+    /// Only the promises of this name.
+    pub only: Option<JobKey>,
+    /// Each job's [`WindowQuery::started`].
+    pub started: BTreeMap<JobId, Vec<u64>>,
 }
 
 /// A request for a job's windows.
@@ -78,16 +91,16 @@ pub enum Up {
     /// Sketches that one replica has not confirmed. They stay unmerged, so that the replica can
     /// take or reject each host's alone.
     Resent(Incarnation, Bundle),
-    /// The answer to [`ToHost::Logs`].
-    Logs {
+    /// The answer to [`ToHost::Question`].
+    Answer {
         /// Who answers.
         host: HostName,
         /// The replica that asked.
         replica: Incarnation,
         /// The number that it gave the query.
         query: u64,
-        /// The output, or why there is none.
-        answer: Result<LogChunk, String>,
+        /// An [`Answer`](crate::Answer), or why there is none, encrypted for the query's key.
+        answer: Bytes,
     },
     /// The latest beacons at a top relay, by which replicas learn of each other.
     Beacons(Vec<Beacon>),
@@ -95,14 +108,28 @@ pub enum Up {
     Alive(LinkId),
     /// A [`Down::Register`] that a relay has kept.
     Register(Vec<u8>),
+    /// A relay's signed word on which of those it had when it met a restored cluster.
+    Summary(Vec<u8>),
+    /// The jobs whose endpoints the sender wants. It goes no further than its parent.
+    Wants(tailbound_directory::Wants),
+    /// What routers reported in one fleet second, for every replica. Relays merge it, and nobody resends it.
+    Calls(u64, CallReport),
+    /// It goes no further than the sender's parent.
+    Probe(Probe),
+    /// What a relay adds to its last [`Up::Wants`].
+    MoreWants(tailbound_directory::Wants),
 }
 
 impl Up {
     /// The channel that it takes.
     pub fn channel(&self) -> Channel {
         match self {
-            Up::Host(..) | Up::Beacons(_) | Up::Alive(_) | Up::Register(_) => Channel::Urgent,
-            Up::Bundle(_) | Up::Resent(..) | Up::Logs { .. } => Channel::Bulk,
+            Up::Host(..) | Up::Beacons(_) | Up::Alive(_) | Up::Register(_) | Up::Summary(_) => {
+                Channel::Urgent
+            }
+            Up::Wants(_) | Up::MoreWants(_) | Up::Calls(..) => Channel::Urgent,
+            Up::Bundle(_) | Up::Resent(..) | Up::Answer { .. } => Channel::Bulk,
+            Up::Probe(probe) => probe.channel,
         }
     }
 
@@ -110,20 +137,30 @@ impl Up {
     pub fn weight(&self) -> usize {
         1 + match self {
             Up::Bundle(bundle) | Up::Resent(_, bundle) => bundle.cells.len(),
-            Up::Logs { answer: Ok(chunk), .. } => chunk.bytes.len() / 400,
+            Up::Wants(wants) | Up::MoreWants(wants) => wants.len() / 8,
+            Up::Calls(_, calls) => calls.len() / 16,
+            Up::Probe(_) => 0,
+            Up::Answer { answer, .. } => answer.len() / 400,
             Up::Host(_, _, FromHost::Report(report, _)) => {
                 report.tasks.len() / 16 + report.notices.len() / 2
             }
             Up::Host(_, _, FromHost::Digest { digest, .. }) => digest.residents.len() / 16,
-            Up::Host(..) | Up::Logs { .. } | Up::Beacons(_) | Up::Alive(_) | Up::Register(_) => 0,
+            Up::Host(..) | Up::Beacons(_) | Up::Alive(_) | Up::Register(_) | Up::Summary(_) => 0,
         }
     }
 
     /// The one replica that it is for, if it is not for all.
     pub fn addressee(&self) -> Option<Incarnation> {
         match self {
-            Up::Resent(replica, _) | Up::Logs { replica, .. } => Some(*replica),
-            Up::Host(..) | Up::Bundle(_) | Up::Beacons(_) | Up::Alive(_) | Up::Register(_) => None,
+            Up::Resent(replica, _) | Up::Answer { replica, .. } => Some(*replica),
+            Up::Wants(_) | Up::MoreWants(_) | Up::Calls(..) => None,
+            Up::Host(..)
+            | Up::Bundle(_)
+            | Up::Probe(_)
+            | Up::Beacons(_)
+            | Up::Alive(_)
+            | Up::Register(_)
+            | Up::Summary(_) => None,
         }
     }
 
@@ -138,15 +175,19 @@ impl Up {
                     FromHost::Holding { .. }
                     | FromHost::AskTime(_)
                     | FromHost::Challenge(_)
-                    | FromHost::Received(_) => host,
+                    | FromHost::Received(_)
+                    | FromHost::Key(_) => host,
                 };
                 host == name && inner == name
             }
             Up::Bundle(bundle) | Up::Resent(_, bundle) => {
                 matches!(&bundle.contributors[..], [only] if only.host == *name)
             }
-            Up::Logs { host, .. } => host == name,
-            Up::Beacons(_) | Up::Alive(_) | Up::Register(_) => false,
+            Up::Answer { host, .. } => host == name,
+            Up::Probe(_) | Up::MoreWants(_) => false,
+            Up::Wants(_) => true,
+            Up::Calls(_, calls) => calls.is_only_from(name.into()),
+            Up::Beacons(_) | Up::Alive(_) | Up::Register(_) | Up::Summary(_) => false,
         }
     }
 }
@@ -178,6 +219,8 @@ pub enum FromHost {
         can_move: bool,
         /// Its relay, which fills this in if it is a lower one.
         via: Option<LinkId>,
+        /// The leader's latest beacon. Whatever the leader sent before that has come, or is lost.
+        heard: Option<Echo>,
     },
     /// Sent, with the host's own clock, while beacons are either late or say that time has stepped back.
     AskTime(Mono),
@@ -185,6 +228,8 @@ pub enum FromHost {
     Challenge(u128),
     /// It has every [`Piece`] before this.
     Received(Position),
+    /// The signed key for which servers encrypt, which is for the transport.
+    Key(Bytes),
 }
 
 /// A message towards the hosts.
@@ -200,6 +245,12 @@ pub enum Down {
     Revoked(Vec<(String, Version)>),
     /// A server's signed list of revocations. It is for the transport, and goes to no host.
     Register(Vec<u8>),
+    /// A job's endpoints, for a node that wants them.
+    Listing(Arc<tailbound_directory::Update>),
+    /// How busy the sender is. It goes no further.
+    Load(Load),
+    /// An [`Up::Probe`], sent back.
+    Probe(Probe),
 }
 
 /// What replicas tell a host.
@@ -211,9 +262,9 @@ pub enum ToHost {
     Diff(AssignmentDiff),
     /// Part of one of those two, which is for the transport.
     Piece(Piece),
-    /// One of those three as it passes through relays, which is for the transport.
+    /// One of those three, or a log query, as it passes through relays, which is for the transport.
     Sealed {
-        /// The message, encoded.
+        /// The message, encoded and encrypted.
         body: Bytes,
         /// A server's.
         signature: Bytes,
@@ -239,15 +290,19 @@ pub enum ToHost {
     Attestation(u128, Vec<u8>),
     /// Hold all best-effort work to the floor.
     Floor(FloorOrder),
-    /// Asks for a task's output.
-    Logs {
+    /// Asks on behalf of a client.
+    Question {
         /// Who asks.
         replica: Incarnation,
         /// To be repeated in the answer.
         number: u64,
         /// What is wanted.
-        query: LogQuery,
+        question: crate::Question,
+        /// What to encrypt the answer for.
+        reply_key: [u8; 32],
     },
+    /// Asks for [`FromHost::Key`], which is for the transport.
+    KeyWanted,
 }
 
 /// A place in the bytes that one transfer brings to a host.
@@ -279,14 +334,27 @@ pub struct Beacon {
     pub replica: Incarnation,
     /// Its own clock when it sent the beacon, which also numbers the beacon.
     pub sent: Mono,
-    /// Its wall clock, to which each relay adds the time that it held the beacon.
+    /// Its wall clock at that moment.
     pub wall: UnixMillis,
+    /// What bounds the beacon's delay.
+    pub timing: Timing,
     /// Whether it believes that it leads.
     pub leading: bool,
     /// How many servers it knows the cluster to have.
     pub servers: usize,
     /// The state of its latency history.
     pub progress: Progress,
+}
+
+/// The part of a [`Beacon`] by which others tell its delay from a difference between clocks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Timing {
+    /// For how many milliseconds relays have held it.
+    pub held_ms: u64,
+    /// Whether its server wants it echoed, since its peers' beacons are either late or say that time has stepped back.
+    pub asks: bool,
+    /// The beacons that asked for that, and had arrived before this one was sent.
+    pub echoes: Vec<Echo>,
 }
 
 /// How complete a replica's latency history is.
@@ -300,6 +368,8 @@ pub struct Progress {
     pub aged: (u64, u64, u64),
     /// It is copying a peer's history, and sends no receipts meanwhile.
     pub filling: bool,
+    /// Its disk began empty, and has not yet been seen to hold what its peers do.
+    pub is_newcomer: bool,
 }
 
 /// A beacon, named to the replica that sent it.
@@ -347,6 +417,8 @@ pub struct LogQuery {
     pub task: TaskId,
     /// The offset of the first byte wanted; the last `limit` bytes if absent.
     pub from: Option<u64>,
+    /// The [`LogChunk::log`] that `from` belongs to. Any other log is read from its start.
+    pub log: Option<u16>,
     /// The most bytes wanted.
     pub limit: u32,
 }
@@ -357,7 +429,10 @@ pub struct LogChunk {
     /// The offset of the first byte, counted from the task's start and across rotations.
     pub from: u64,
     /// The output.
+    #[serde(with = "tailbound_codec::bytes")]
     pub bytes: Vec<u8>,
     /// The offset that the task's next byte will have.
     pub end: u64,
+    /// Tells this log from one that the task begins after its host has lost it.
+    pub log: Option<u16>,
 }

@@ -16,6 +16,12 @@ pub const MAX_RETRIES: u32 = 100;
 pub const MAX_COMMAND_BYTES: usize = 32 << 10;
 /// The names and values of `env` together.
 pub const MAX_ENV_BYTES: usize = 64 << 10;
+/// Entries in `files`.
+pub const MAX_FILES: usize = 100;
+/// Their contents together. In base64 they still fit a request.
+pub const MAX_FILES_BYTES: usize = 128 << 10;
+/// A URL in `fetch`, which may carry a signature.
+pub const MAX_URL_BYTES: usize = 4 << 10;
 /// Entries in `command`, `env` or `secrets`.
 pub const MAX_ENTRIES: usize = 1_000;
 /// Entries in `require`, `ports` or a list in `spans`, which are searched for each host or span.
@@ -44,3 +50,7 @@ pub const MAX_PROCESSES: u32 = 4_194_304;
 pub const MAX_PRIORITY: u32 = i32::MAX as u32;
 /// One attempt of a batch task.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(366 * 24 * 3_600);
+/// A team's quota: ten times the largest cell, and within what [`Millicores`] can count.
+pub const MAX_CPU_QUOTA: Millicores = Millicores(4_000_000_000);
+/// A team's weight.
+pub const MAX_WEIGHT: u32 = 1_000_000;

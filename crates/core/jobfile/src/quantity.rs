@@ -9,7 +9,7 @@ use tailbound_model::{Memory, Millicores};
 
 use crate::{
     error::quoted,
-    limits::{MAX_CPU, MAX_MEMORY, MIN_MEMORY},
+    limits::{MAX_CPU, MAX_CPU_QUOTA, MAX_MEMORY, MIN_MEMORY},
 };
 
 /// Few enough that a number times any unit fits in 128 bits.
@@ -215,7 +215,8 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     Ok(duration)
 }
 
-pub(crate) fn parse_count(text: &str, range: RangeInclusive<u32>) -> Result<u32, String> {
+/// Reads a whole number such as `20,000` or `5k`. The error gives the cause and the fix.
+pub fn parse_count(text: &str, range: RangeInclusive<u32>) -> Result<u32, String> {
     let what = format!("a whole number from {} to {}", range.start(), range.end());
     let mut scanner = Scanner::new(text);
     let amount = scanner.number(&what)?;
@@ -230,6 +231,15 @@ pub(crate) fn parse_count(text: &str, range: RangeInclusive<u32>) -> Result<u32,
 }
 
 pub(crate) fn parse_cpu(text: &str) -> Result<Millicores, String> {
+    cpu_up_to(text, MAX_CPU)
+}
+
+/// Reads a team's quota of cores, which may be zero, or more than any task has.
+pub fn parse_cpu_quota(text: &str) -> Result<Millicores, String> {
+    if text.trim() == "0" { Ok(Millicores(0)) } else { cpu_up_to(text, MAX_CPU_QUOTA) }
+}
+
+fn cpu_up_to(text: &str, most: Millicores) -> Result<Millicores, String> {
     const WHAT: &str = "cores, such as 2, 0.5 or \"500m\"";
     let mut scanner = Scanner::new(text);
     let amount = scanner.number(WHAT)?;
@@ -240,8 +250,8 @@ pub(crate) fn parse_cpu(text: &str) -> Result<Millicores, String> {
     let factor = if in_thousandths { 1 } else { 1_000 };
     // Rounded to the nearest, so that a program's 0.30000000000000004 means 0.3.
     let millicores = amount.times(factor * 1_000).saturating_add(500) / 1_000;
-    if millicores > u64::from(MAX_CPU.0) {
-        return Err(format!("{text} is over the limit of {MAX_CPU}; 500m or 0.5 is half a core"));
+    if millicores > u64::from(most.0) {
+        return Err(format!("{text} is over the limit of {most}; 500m or 0.5 is half a core"));
     }
     if millicores == 0 || (in_thousandths && !amount.is_whole_times(1)) {
         return Err(format!("{text} is finer than 0.001 cores; write {WHAT}"));
@@ -251,6 +261,15 @@ pub(crate) fn parse_cpu(text: &str) -> Result<Millicores, String> {
 
 /// Reads an amount such as `512MiB` or `1 GB`. The error gives the cause and the fix.
 pub fn parse_memory(text: &str) -> Result<Memory, String> {
+    memory_up_to(text, MAX_MEMORY)
+}
+
+/// As [`parse_cpu_quota`], for memory.
+pub fn parse_memory_quota(text: &str) -> Result<Memory, String> {
+    if text.trim() == "0" { Ok(Memory(0)) } else { memory_up_to(text, Memory(1 << 53)) }
+}
+
+fn memory_up_to(text: &str, most: Memory) -> Result<Memory, String> {
     const WHAT: &str = "an amount such as \"512MiB\" or \"1GiB\"";
     const UNITS: [(&[&str], u64); 9] = [
         (&["b", "byte", "bytes"], 1),
@@ -279,7 +298,7 @@ pub fn parse_memory(text: &str) -> Result<Memory, String> {
         memory if memory < MIN_MEMORY && unit.is_none() && memory.0 > 0 => Err(format!(
             "{text} without a unit is {text} bytes; write \"{text}MiB\" or \"{text}GiB\""
         )),
-        memory if (MIN_MEMORY..=MAX_MEMORY).contains(&memory) => Ok(memory),
-        _ => Err(format!("expected {MIN_MEMORY} to {MAX_MEMORY}, not {}", quoted(text))),
+        memory if (MIN_MEMORY..=most).contains(&memory) => Ok(memory),
+        _ => Err(format!("expected {MIN_MEMORY} to {most}, not {}", quoted(text))),
     }
 }

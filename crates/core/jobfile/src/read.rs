@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use croner::Cron;
-use tailbound_model::{JobName, JobSpec, LoadTest, Millicores, Replace, Shape, Template};
+use tailbound_model::{
+    Canary, JobKey, JobRef, JobSpec, LoadTest, Millicores, Name, Replace, Shape, TeamName, Template,
+};
 
 use crate::{
     Error,
@@ -20,10 +22,11 @@ use crate::{
 
 pub(crate) const DEFAULT_CPU: Millicores = Millicores(1_000);
 
-pub(crate) fn job(root: &Node, name_in_url: Option<&JobName>) -> Result<JobSpec, Error> {
+pub(crate) fn job(root: &Node, name_in_url: Option<&JobKey>) -> Result<JobSpec, Error> {
     let job = root.fields(fields::JOB)?;
     let name = name(&job, name_in_url)?;
     let template = template(&job)?;
+    crate::calling::check(&job, &template)?;
     let shape = match job.get("tasks") {
         Some(tasks) if template.class.is_committed() => {
             let other = if template.promise.is_some() { "promise" } else { "class" };
@@ -39,9 +42,17 @@ pub(crate) fn job(root: &Node, name_in_url: Option<&JobName>) -> Result<JobSpec,
         depends_on: job
             .read("depends_on", |node| depends_on(node, &name, &template))?
             .unwrap_or_default(),
+        expose: job
+            .read("expose", |it| crate::expose::routes(it, &template))?
+            .unwrap_or_default()
+            .into(),
+        canary: job.read("canary", canary)?,
+        after: job.read("after", |node| after(node, &name))?.unwrap_or_default().into(),
         load_test: job.read("load_test", load_test)?,
+        allow_unverified: job.read("allow_unverified", |it| it.flag(" or false"))? == Some(true),
         priority: job.read("priority", |node| node.parse(priority))?.unwrap_or(0),
         timeout: job.read("timeout", |node| node.parse(timeout))?,
+        max_running: job.read("max_running", |node| node.count(1..=MAX_TASKS))?,
         name,
         shape,
         cpu: job.read("cpu", |node| node.parse(parse_cpu))?.unwrap_or(DEFAULT_CPU),
@@ -51,19 +62,22 @@ pub(crate) fn job(root: &Node, name_in_url: Option<&JobName>) -> Result<JobSpec,
     })
 }
 
-fn name(job: &Fields, name_in_url: Option<&JobName>) -> Result<JobName, Error> {
-    let Some(node) = job.get("name") else {
+fn name(job: &Fields, name_in_url: Option<&JobKey>) -> Result<JobKey, Error> {
+    let name = job.read("name", |node| node.parse(str::parse::<Name>))?;
+    let team = job.read("team", |node| node.parse(str::parse::<TeamName>))?;
+    let Some(key) = name_in_url else {
         let missing = || Error::new("name", None, "is missing; add name = \"my-job\"");
-        return name_in_url.cloned().ok_or_else(missing);
+        return Ok(JobKey::new(&team.unwrap_or_default(), &name.ok_or_else(missing)?));
     };
-    let name: JobName = node.parse(str::parse)?;
-    match name_in_url {
-        Some(other) if *other != name => {
-            Err(node
-                .error(format!("is \"{name}\", but the URL names \"{other}\"; make them agree")))
+    let (name, team) = (name.as_ref().map(Name::as_str), team.as_ref().map(TeamName::as_str));
+    for (field, own, other) in [("name", name, key.name()), ("team", team, key.team())] {
+        if let Some((node, own)) = job.get(field).zip(own).filter(|(_, own)| *own != other) {
+            return Err(
+                node.error(format!("is \"{own}\", but the URL names \"{other}\"; make them agree"))
+            );
         }
-        _ => Ok(name),
     }
+    Ok(key.clone())
 }
 
 fn refuse_any(job: &Fields, keys: &[&str], message: &str) -> Result<(), Error> {
@@ -73,7 +87,7 @@ fn refuse_any(job: &Fields, keys: &[&str], message: &str) -> Result<(), Error> {
 fn service(job: &Fields) -> Result<Shape, Error> {
     refuse_any(
         job,
-        &["retries", "schedule", "priority", "timeout"],
+        &["retries", "schedule", "priority", "timeout", "max_running", "after"],
         "is for batch jobs; write `tasks = 1` in place of `replicas`, or remove it",
     )?;
     let replicas = job.read("replicas", |node| node.count(1..=MAX_REPLICAS))?.unwrap_or(1);
@@ -89,7 +103,17 @@ fn service(job: &Fields) -> Result<Shape, Error> {
 fn batch(job: &Fields, tasks: &Node) -> Result<Shape, Error> {
     refuse_any(
         job,
-        &["replicas", "max_replicas", "spread", "volumes", "replace", "load_test"],
+        &[
+            "replicas",
+            "max_replicas",
+            "spread",
+            "volumes",
+            "replace",
+            "expose",
+            "load_test",
+            "canary",
+            "allow_unverified",
+        ],
         "is for services, but `tasks` makes this a batch job; remove one of the two",
     )?;
     Ok(Shape::Batch {
@@ -117,16 +141,29 @@ fn replace(node: &Node, template: &Template) -> Result<Option<Replace>, Error> {
     Ok((order != template.default_replace()).then_some(order))
 }
 
-fn depends_on(node: &Node, own: &JobName, template: &Template) -> Result<Vec<JobName>, Error> {
-    let jobs = set(node, |text| text.parse::<JobName>().map_err(|cause| cause.to_string()))?;
-    if jobs.contains(own) {
+fn depends_on(node: &Node, own: &JobKey, template: &Template) -> Result<Vec<JobRef>, Error> {
+    let jobs = set(node, |text| text.parse::<JobRef>().map_err(|it| it.to_string()))?;
+    if jobs.iter().any(|job| own.resolve(job) == *own) {
         return Err(node.error(format!("names this job itself; remove \"{own}\"")));
     }
     if !jobs.is_empty() && !template.class.is_committed() {
         return Err(node.error(
             "does not order starts: it extends a promise to the services that requests wait for, \
-             so it is for guaranteed and reserved services; remove it",
+             so it is for guaranteed and reserved services; remove it, or order batch jobs with `after`",
         ));
+    }
+    Ok(jobs)
+}
+
+fn after(node: &Node, own: &JobKey) -> Result<Vec<Name>, Error> {
+    let jobs = set(node, |text| match text.split_once('/') {
+        Some((_, name)) => {
+            Err(format!("names jobs of this job's own team; write {}", quoted(name)))
+        }
+        None => text.parse::<Name>().map_err(|it| it.to_string()),
+    })?;
+    if jobs.iter().any(|job| job.as_str() == own.name()) {
+        return Err(node.error("names this job itself, which is a cycle; remove that name"));
     }
     Ok(jobs)
 }
@@ -138,6 +175,23 @@ fn load_test(node: &Node) -> Result<LoadTest, Error> {
     }
     let http = node.fields(fields::LOAD_TEST)?.read("http", |node| node.parse(http_path))?;
     Ok(LoadTest { http: http.ok_or_else(missing)? })
+}
+
+fn canary(node: &Node) -> Result<Canary, Error> {
+    if !matches!(node.value, Value::Table(_)) {
+        return Err(node.error("expected a table, such as { replicas = 1, hold = \"10m\" }"));
+    }
+    let hold =
+        |text: &str| match parse_duration(text)? {
+            time if (Duration::from_secs(1)..=MAX_TIMEOUT).contains(&time) => Ok(time),
+            _ => Err("expected a time from 1 s to 366 days; leave it out to wait for `promote`"
+                .to_owned()),
+        };
+    let canary = node.fields(fields::CANARY)?;
+    Ok(Canary {
+        replicas: canary.read("replicas", |node| node.count(1..=MAX_REPLICAS))?.unwrap_or(1),
+        hold: canary.read("hold", |node| node.parse(hold))?,
+    })
 }
 
 fn priority(text: &str) -> Result<i32, String> {

@@ -6,7 +6,9 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tailbound_model::{Check, JobSpec, Probe, Shape, SpanFilter, Template};
+use tailbound_model::{Check, JobSpec, Measure, Probe, Shape, SpanFilter, Template};
+
+use crate::{fetch, files};
 
 /// One field that differs between two versions of a job.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,7 +27,8 @@ pub struct Change {
 pub fn to_json(spec: &JobSpec) -> Value {
     let template = &spec.template;
     let mut job = json!({
-        "name": spec.name,
+        "name": spec.name.name(),
+        "team": Some(spec.name.team()).filter(|team| *team != tailbound_model::DEFAULT_TEAM),
         "class": template.class,
         "promise": template.promise.as_ref().map(ToString::to_string),
         "command": template.command,
@@ -37,18 +40,31 @@ pub fn to_json(spec: &JobSpec) -> Value {
         "env": template.env,
         "secrets": template.secrets,
         "ports": template.ports,
-        "ready": template.ready.as_ref().map(check),
-        "live": template.live.as_ref().map(check),
+        "ready": template.ready.as_deref().map(check),
+        "live": template.live.as_deref().map(check),
         "volumes": template.volumes,
         "max_processes": Some(template.max_processes).filter(|most| *most != Template::DEFAULT_MAX_PROCESSES),
         "replace": spec.replace,
+        "calls": template.calling.calls,
+        "protocol": template.calling.protocol,
+        "idempotent": template.calling.idempotent,
+        "expose": match &spec.expose[..] {
+            [only] => without_gaps(json!(only)),
+            routes => routes.iter().map(|route| without_gaps(json!(route))).collect(),
+        },
         "depends_on": spec.depends_on,
         "load_test": spec.load_test.as_ref().map(|test| json!({"http": test.http})),
+        "canary": spec.canary.map(|it| without_gaps(json!({"replicas": it.replicas, "hold": it.hold.map(time)}))),
+        "allow_unverified": spec.allow_unverified.then_some(true),
         "priority": (spec.priority != 0).then_some(spec.priority),
+        "max_running": spec.max_running,
         "timeout": spec.timeout.map(time),
         "warmup": time(template.warmup),
         "stop_timeout": time(template.stop_timeout),
     });
+    job["after"] = json!(spec.after);
+    job["files"] = template.files.iter().map(|(path, it)| (path, files::to_json(it))).collect();
+    job["fetch"] = template.fetch.iter().map(fetch::to_json).collect();
     match &spec.shape {
         Shape::Service { replicas, max_replicas } => {
             job["replicas"] = json!(replicas);
@@ -65,6 +81,7 @@ pub fn to_json(spec: &JobSpec) -> Value {
         job["spans"] =
             without_gaps(json!({"kinds": kinds, "include": include, "exclude": exclude}));
     }
+    job["measure"] = json!((template.measure != Measure::default()).then_some(template.measure));
     without_gaps(job)
 }
 
@@ -77,6 +94,12 @@ fn check(check: &Check) -> Value {
     });
     match &check.probe {
         Probe::Http(path) => table["http"] = json!(path),
+        Probe::Https(path) => table["https"] = json!(path),
+        Probe::Grpc { service, tls } => {
+            table["grpc"] = json!(true);
+            table["service"] = json!((!service.is_empty()).then_some(service));
+            table["tls"] = json!(tls.then_some(true));
+        }
         Probe::Tcp => table["tcp"] = json!(true),
     }
     without_gaps(table)
@@ -112,6 +135,27 @@ pub fn diff(old: Option<&JobSpec>, new: &JobSpec) -> Vec<Change> {
         .collect()
 }
 
+/// What differs between two versions, in a short line. Long values are left out, and so are many fields.
+pub fn summarise_diff(old: &JobSpec, new: &JobSpec) -> String {
+    const FIELDS_NAMED: usize = 5;
+    const LONGEST_VALUE: usize = 60;
+    let changes = diff(Some(old), new);
+    let mut parts =
+        Vec::from_iter(changes.iter().take(FIELDS_NAMED).map(|Change { field, new, .. }| {
+            match new.as_ref().map(Value::to_string) {
+                None => format!("no {field:.LONGEST_VALUE$}"),
+                Some(value) if value.len() <= LONGEST_VALUE => {
+                    format!("{field:.LONGEST_VALUE$} = {value}")
+                }
+                Some(_) => format!("{field:.LONGEST_VALUE$}"),
+            }
+        }));
+    if let more @ 1.. = changes.len() - parts.len() {
+        parts.push(format!("and {more} more"));
+    }
+    parts.join(", ")
+}
+
 fn flatten(spec: &JobSpec) -> BTreeMap<String, Value> {
     let mut flat = BTreeMap::new();
     for (key, value) in to_json(spec).as_object().into_iter().flatten() {
@@ -122,6 +166,8 @@ fn flatten(spec: &JobSpec) -> BTreeMap<String, Value> {
             value => flat.extend([(key.clone(), value.clone())]),
         }
     }
+    let files = spec.template.files.iter();
+    flat.extend(files.map(|(path, it)| (format!("files.{path}"), files::to_summary(it))));
     let memory = spec.template.memory.0;
     if memory.is_multiple_of(1 << 20) {
         flat.insert("memory".to_owned(), format!("{}MiB", memory >> 20).into());

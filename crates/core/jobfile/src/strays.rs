@@ -8,20 +8,29 @@ use crate::{
     tree::{Entry, Node, Value},
 };
 
+/// Released job files may have variables with these names, which became fields later.
+const COMMON_VARIABLES: [&str; 3] = ["files", "fetch", "after"];
+
 /// Refuses an entry of a section that would be valid as a field of the job, or a variable that is named
 /// like one, unless its name is in quotes. A wrong entry of the other sections does not go unnoticed.
-/// `root` must be a valid job, so it has its `name`, and any other is an entry.
+/// `root` must be a valid job, so it has its `name`, and any other is an entry. `team` is a common label.
 pub(crate) fn check(root: &Node, text: &str) -> Result<(), Error> {
     let Value::Table(job) = &root.value else { return Ok(()) };
     let is_stray = |section: &Entry, entry: &Entry| {
         let written = &text[entry.key_span.clone()];
-        written != "name" && fields::JOB.iter().any(|field| field.name == written) && {
-            let others = job.iter().filter(|field| field.key != entry.key);
-            let value = Value::Table(others.chain([entry]).cloned().collect());
-            &*section.key == "env"
-                || read::job(&Node { path: String::new(), span: root.span.clone(), value }, None)
+        let is_variable = section.key == "env" && COMMON_VARIABLES.contains(&written);
+        !(matches!(written, "name" | "team") || is_variable)
+            && fields::JOB.iter().any(|field| field.name == written)
+            && {
+                let others = job.iter().filter(|field| field.key != entry.key);
+                let value = Value::Table(others.chain([entry]).cloned().collect());
+                &*section.key == "env"
+                    || read::job(
+                        &Node { path: String::new(), span: root.span.clone(), value },
+                        None,
+                    )
                     .is_ok()
-        }
+            }
     };
     let sections = job.iter().filter(|field| text[field.node.span.clone()].starts_with('['));
     // A check has a `timeout` of its own, and no field of the job is valid in it otherwise.
@@ -37,4 +46,21 @@ pub(crate) fn check(root: &Node, text: &str) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// A field below `[files]` is no valid file either, so it is looked for before the job is read.
+pub(crate) fn check_files(root: &Node, text: &str) -> Result<(), Error> {
+    fn entries(node: &Node) -> &[Entry] {
+        if let Value::Table(entries) = &node.value { entries } else { &[] }
+    }
+    let is_among =
+        |known: &[fields::Field], entry: &Entry| known.iter().any(|it| it.name == entry.key);
+    let is_section = |it: &&Entry| it.key == "files" && text[it.node.span.clone()].starts_with('[');
+    let mut files = entries(root).iter().filter(is_section).flat_map(|it| entries(&it.node));
+    let stray = files.find(|file| {
+        is_among(fields::JOB, file)
+            && !entries(&file.node).iter().any(|it| is_among(fields::FILE, it))
+    });
+    let fix = "a line below [files] names a file, not a field of the job; move it above the first [section]";
+    stray.map_or(Ok(()), |stray| Err(stray.key_error(fix)))
 }

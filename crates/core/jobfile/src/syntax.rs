@@ -18,7 +18,8 @@ const MAX_DEPTH: usize = 8;
 pub(crate) fn decode(bytes: &[u8]) -> Result<String, Error> {
     if bytes.len() > MAX_FILE_BYTES {
         let limit = MAX_FILE_BYTES >> 10;
-        let message = format!("a job is at most {limit} KiB; keep data in files on the host");
+        let message =
+            format!("a job is at most {limit} KiB; serve large files over HTTP, and `fetch` them");
         return Err(Error::new("", None, message));
     }
     let (text, _, damaged) = encoding_rs::UTF_8.decode(bytes);

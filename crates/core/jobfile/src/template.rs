@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_model::{Check, Class, JobName, Probe, SpanFilter, SpanKind, Template};
+use tailbound_model::{Check, Class, JobRef, Measure, Name, Probe, SpanFilter, SpanKind, Template};
 
 use crate::{
-    Error,
+    Error, address_variable, calling,
     error::quoted,
-    fields,
+    fetch, fields, files,
     limits::{
         MAX_COMMAND_BYTES, MAX_DURATION, MAX_ENTRIES, MAX_ENV_BYTES, MAX_PROCESSES,
         MAX_SHORT_ENTRIES, MAX_TEXT_BYTES, MIN_CHECK_INTERVAL,
@@ -25,6 +25,7 @@ type Variables = BTreeMap<String, String>;
 struct Given<'a> {
     ports: &'a Ports,
     volumes: &'a [String],
+    calls: &'a [JobRef],
 }
 
 impl Given<'_> {
@@ -32,6 +33,7 @@ impl Given<'_> {
         let ports = self.ports.keys().map(|port| port_variable(port));
         ports
             .chain(self.volumes.iter().map(|name| volume_variable(name)))
+            .chain(self.calls.iter().map(address_variable))
             .any(|set| set == variable)
     }
 }
@@ -55,7 +57,8 @@ pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
     let defaults = Template::new(Vec::new());
     let ports = job.read("ports", ports)?.unwrap_or_default();
     let volumes = job.read("volumes", volumes)?.unwrap_or_default();
-    let given = Given { ports: &ports, volumes: &volumes };
+    let calling = calling::calling(job)?;
+    let given = Given { ports: &ports, volumes: &volumes, calls: &calling.calls };
     let env = job.read("env", |node| env(node, given))?.unwrap_or_default();
     let secrets = job.read("secrets", |node| secrets(node, given, &env))?.unwrap_or_default();
     let image = job.read("image", |node| node.parse(image))?;
@@ -65,8 +68,10 @@ pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
         let fix = "is missing or empty; add command = [\"/path/to/program\", \"argument\"]";
         return Err(Error::new("command", span, fix));
     }
+    let check_expanded = |text: &Node| check_references(text, given, |name| env.contains_key(name));
+    let files = job.read("files", |node| files::files(node, check_expanded))?.unwrap_or_default();
     let promise = job.read("promise", |node| node.parse(parse_promise))?;
-    if let (Some(spans), None) = (job.get("spans"), &promise) {
+    if let (Some(spans), None) = (job.get("spans").or(job.get("measure")), &promise) {
         return Err(spans.error("only a promise measures spans; add `promise` or remove this"));
     }
     let class = match (class(job.get("class"), promise.is_some())?, job.get("class")) {
@@ -86,17 +91,21 @@ pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
         class,
         promise,
         spans: job.read("spans", spans)?.unwrap_or(defaults.spans),
+        measure: job.read("measure", |node| node.parse(measure))?.unwrap_or(defaults.measure),
         command,
         image,
         memory: job.read("memory", |node| node.parse(parse_memory))?.unwrap_or(defaults.memory),
         env,
         secrets,
-        ready: job.read("ready", |node| check(node, &ports, READY))?,
-        live: job.read("live", |node| check(node, &ports, LIVE))?,
+        ready: job.read("ready", |node| check(node, &ports, READY))?.map(Box::new),
+        live: job.read("live", |node| check(node, &ports, LIVE))?.map(Box::new),
         ports,
         warmup: time("warmup")?.unwrap_or(defaults.warmup),
         stop_timeout: time("stop_timeout")?.unwrap_or(defaults.stop_timeout),
         volumes,
+        calling,
+        files,
+        fetch: job.read("fetch", fetch::fetches)?.unwrap_or_default(),
         max_processes: job
             .read("max_processes", |node| node.count(1..=MAX_PROCESSES))?
             .unwrap_or(defaults.max_processes),
@@ -161,7 +170,7 @@ fn command(node: &Node, given: Given, env: &Variables) -> Result<Vec<String>, Er
 
 fn check_size(node: &Node, bytes: usize, limit: usize) -> Result<(), Error> {
     if bytes > limit {
-        let fix = "keep long scripts and data in files on the host";
+        let fix = "put long scripts and data in `files` or `fetch`";
         return Err(node.error(format!("has {bytes} bytes, over the limit of {limit}; {fix}")));
     }
     Ok(())
@@ -242,11 +251,16 @@ fn check_references(
 ) -> Result<(), Error> {
     let names = node.verbatim()?.split("${").skip(1).filter_map(|after| after.split_once('}'));
     for (name, _) in names {
-        let Some((kind @ ("PORT" | "VOLUME"), short)) = name.split_once('_') else { continue };
+        let Some((kind, short)) = name.split_once('_') else { continue };
+        // A job that calls none may leave `${ADDRESS_X}` to its program.
+        if !(matches!(kind, "PORT" | "VOLUME") || kind == "ADDRESS" && !given.calls.is_empty()) {
+            continue;
+        }
         if is_variable_name(name) && !is_own_variable(name) && !given.sets(name) {
             let short = quoted(&short.to_lowercase());
             return Err(node.error(match kind {
                 "PORT" => format!("uses an undeclared port; add ports = {{ {short} = 0 }}"),
+                "ADDRESS" => format!("uses an undeclared call; add {short} to `calls`"),
                 _ => format!("uses an undeclared volume; add volumes = [{short}]"),
             }));
         }
@@ -295,7 +309,7 @@ fn secrets(node: &Node, given: Given, env: &Variables) -> Result<Variables, Erro
             return Err(entry.key_error("is also set in `env`; keep only one"));
         }
         // The error must not repeat the value, which may be the secret itself.
-        let secret: JobName = entry.node.parse(|text| {
+        let secret: Name = entry.node.parse(|text| {
             text.parse().map_err(|_| "expected the name of a secret; see `tailbound secret set`")
         })?;
         secrets.insert(variable_name(entry, given)?, secret.to_string());
@@ -303,21 +317,41 @@ fn secrets(node: &Node, given: Given, env: &Variables) -> Result<Variables, Erro
     Ok(secrets)
 }
 
+const PROBES: &str =
+    "write { http = \"/path\" }, { https = \"/path\" }, { grpc = true } or { tcp = true }";
+
+fn probe(node: &Node, check: &Fields) -> Result<Probe, Error> {
+    let is_set = |key, fix: &str| {
+        let flag = check.read(key, |node| node.flag(fix))?;
+        Ok::<_, Error>(flag == Some(true))
+    };
+    let path = |key| check.read(key, |node| node.parse(http_path));
+    let is_grpc = is_set("grpc", "; name a service with `service`")?;
+    let stray = check.get("service").or(check.get("tls")).filter(|_| !is_grpc);
+    if let Some(stray) = stray {
+        return Err(
+            stray.error("goes with grpc = true; for HTTP over TLS write { https = \"/path\" }")
+        );
+    }
+    let service = check.read("service", Node::short_text)?.unwrap_or_default().to_owned();
+    let probes = [
+        path("http")?.map(Probe::Http),
+        path("https")?.map(Probe::Https),
+        is_grpc.then_some(Probe::Grpc { service, tls: is_set("tls", " or false")? }),
+        is_set("tcp", "; name another port with `port`")?.then_some(Probe::Tcp),
+    ];
+    let mut probes = probes.into_iter().flatten();
+    probes.next().filter(|_| probes.next().is_none()).ok_or_else(|| {
+        node.error(format!("needs exactly one of `http`, `https`, `grpc` and `tcp`; {PROBES}"))
+    })
+}
+
 fn check(node: &Node, ports: &Ports, defaults: Check) -> Result<Check, Error> {
-    const FIX: &str = "write { http = \"/path\" } or { tcp = true }";
     if !matches!(node.value, Value::Table(_)) {
-        return Err(node.error(format!("is a table; {FIX}")));
+        return Err(node.error(format!("is a table; {PROBES}")));
     }
     let check = node.fields(fields::CHECK)?;
-    let tcp = check.read("tcp", |node| match node.value {
-        Value::Flag(flag) => Ok(flag),
-        _ => Err(node.error("expected true; name another port with `port`")),
-    })?;
-    let probe = match (check.read("http", |node| node.parse(http_path))?, tcp == Some(true)) {
-        (Some(path), false) => Probe::Http(path),
-        (None, true) => Probe::Tcp,
-        _ => return Err(node.error(format!("needs exactly one of `http` and `tcp`; {FIX}"))),
-    };
+    let probe = probe(node, &check)?;
     let port = check.read("port", |node| {
         node.parse(|name| match ports.get_key_value(name) {
             Some((name, _)) => Ok(name.clone()),
@@ -344,6 +378,11 @@ pub(crate) fn http_path(text: &str) -> Result<String, String> {
         return Err(format!("expected {rule}, not {}", quoted(text)));
     }
     Ok(text.to_owned())
+}
+
+fn measure(text: &str) -> Result<Measure, String> {
+    serde_json::from_value(text.trim().to_lowercase().into())
+        .map_err(|_| format!("expected \"requests\" or \"spans\", not {}", quoted(text)))
 }
 
 fn spans(node: &Node) -> Result<SpanFilter, Error> {

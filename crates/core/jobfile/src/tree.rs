@@ -90,6 +90,14 @@ impl Node {
         }
     }
 
+    /// `true` or `false`. The `advice` ends the error.
+    pub fn flag(&self, advice: &str) -> Result<bool, Error> {
+        match self.value {
+            Value::Flag(flag) => Ok(flag),
+            _ => Err(self.error(format!("expected true{advice}"))),
+        }
+    }
+
     /// A short value, without the spaces around it.
     pub fn short_text(&self) -> Result<&str, Error> {
         if let Value::Flag(_) = self.value {
@@ -130,6 +138,14 @@ impl Node {
             Value::Table(entries) => self.within(entries, limit),
             _ if self.path.is_empty() => Err(self.expected("an object with `name` and `command`")),
             _ => Err(self.expected("a table, written { key = \"value\" }")),
+        }
+    }
+
+    /// The entries of a table, and none of any other value.
+    pub fn entries_mut(&mut self) -> &mut [Entry] {
+        match &mut self.value {
+            Value::Table(entries) => entries,
+            _ => &mut [],
         }
     }
 

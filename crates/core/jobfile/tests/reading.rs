@@ -11,6 +11,7 @@ name = "checkout"
 command = ["/usr/local/bin/checkout", "--port", "${PORT}", "--admin", "${PORT_ADMIN}"]
 image = "registry.example.com/checkout:1.4"
 promise = "p99 under 25 ms at 8,000 requests per second"
+team = "pay"
 replicas = 3
 max_replicas = 12
 cpu = 2
@@ -24,7 +25,13 @@ ready = { http = "/ready" }
 live = { tcp = true, port = "admin", interval = "1.5s" }
 volumes = ["wal", "data"]
 max_processes = 500
+allow_unverified = true
+measure = " Spans"
 depends_on = ["orders-db", "cache"]
+calls = ["search/index", "ledger", "default/mail"]
+protocol = "HTTP"
+idempotent = ["get  *", "shop.Cart/Get"]
+expose = [{ host = "shop.example", tls = "cert" }, { host = "api.example", path = "/v1" }]
 load_test = { http = "/item/1" }
 warmup = "60s"
 stop_timeout = "30s"
@@ -58,7 +65,12 @@ fn every_field_is_read() {
     assert_eq!((template.warmup.as_secs(), template.stop_timeout.as_secs()), (60, 30));
     assert_eq!((template.volumes.join(" "), template.max_processes), ("data wal".into(), 500));
     assert_eq!(spec.depends_on, ["cache".parse().unwrap(), "orders-db".parse().unwrap()]);
+    let addresses = template.calling.calls.iter().map(tailbound_jobfile::address_variable);
+    assert!(addresses.eq(["ADDRESS_DEFAULT_MAIL", "ADDRESS_LEDGER", "ADDRESS_SEARCH_INDEX"]));
+    assert_eq!(template.calling.idempotent, ["GET /*", "shop.Cart/Get"]);
+    assert_eq!(template.calling.protocol, Some(tailbound_model::Protocol::Http));
     assert_eq!(spec.load_test.as_ref().unwrap().http, "/item/1");
+    assert_eq!(template.measure, tailbound_model::Measure::Spans);
     assert_eq!(parse(to_json(&spec).to_string()), Ok(spec));
 }
 
@@ -97,7 +109,18 @@ fn fields_that_cannot_work_say_why() {
         ("depends_on = ['db']", "does not order starts"),
         ("tasks = 1\ndepends_on = ['db']", "does not order starts"),
         ("load_test = '/item/1'", "{ http = "),
+        ("calls = ['a-b', 'a.b']", "both set ADDRESS_A_B"),
+        ("calls = ['db']\nenv = { ADDRESS_DB = 'x' }", "set for each task"),
+        ("calls = ['db']\nenv = { URL = '${ADDRESS_CACHE}' }", "add \"cache\" to `calls`"),
+        ("idempotent = ['GET /*']", "add protocol = "),
+        ("protocol = 'http'\nidempotent = ['GET']", "such as \"GET /*\""),
+        ("protocol = 'http'\nidempotent = ['/orders/{id:[0-9]+}']", "cannot check the condition"),
+        ("protocol = 'http'\nidempotent = ['/orders/<uuid:id>']", "cannot check the condition"),
+        ("protocol = 'http'\nidempotent = ['/orders/:id([0-9]+)']", "cannot check the condition"),
+        ("protocol = 'https'", "write \"tcp\""),
         ("max_processes = 0", "from 1 to"),
+        ("measure = 'spans'", "add `promise`"),
+        ("promise = 'p99 < 1s at 1 rps'\nmeasure = 'handler'", "\"requests\" or \"spans\""),
     ] {
         let error = with(lines).unwrap_err().to_string();
         assert!(error.contains(cause), "{lines}: {error}");
@@ -169,6 +192,13 @@ fn each_mistake_gets_its_field_its_line_and_a_fix() {
     let mistakes = [
         ("replica = 3", "replica", "did you mean `replicas`?"),
         ("max-replicas = 3", "max-replicas", "did you mean `max_replicas`?"),
+        ("gpu = 1", "gpu", "GPUs are not scheduled"),
+        ("tpu = 1", "tpu", "the fields are"),
+        ("cup = 1", "cup", "did you mean `cpu`?"),
+        ("minReplicas = 2", "minReplicas", "`replicas` is the least"),
+        ("min_processes = 2", "min_processes", "the fields are"),
+        ("labels = { team = \"a\" }", "labels", "no labels of its own"),
+        ("ready = { command = [\"pg_isready\"] }", "ready.command", "cannot run a command"),
         ("count = 3", "count", "did you mean `replicas`?"),
         ("ready = { htpp = \"/\" }", "ready.htpp", "did you mean `http`?"),
         ("replicas = 0", "replicas", "from 1 to 10000"),
@@ -311,14 +341,21 @@ fn a_diff_lists_only_what_changed() {
 
 #[test]
 fn the_schema_has_exactly_the_fields_that_are_written() {
-    let batch = with("tasks = 2\nschedule = '@daily'\npriority = 1\ntimeout = '1h'").unwrap();
+    let batch =
+        with("tasks = 2\nschedule = '@daily'\npriority = 1\ntimeout = '1h'\nmax_running = 1")
+            .unwrap();
     let mut written = to_json(&parse(FULL).unwrap()).as_object().unwrap().clone();
-    written.extend(to_json(&batch).as_object().unwrap().clone());
+    let fetch = format!("fetch = {{ url = 'http://a.example/a', sha256 = '{}' }}", "0".repeat(64));
+    let step = with(&format!("tasks = 1\nafter = ['first']\nfiles.b.text = ''\n{fetch}")).unwrap();
+    written.extend([batch, step].iter().flat_map(|it| to_json(it).as_object().unwrap().clone()));
     written.extend(
-        to_json(&with("class = 'reserved'\nreplace = 'start-first'").unwrap())
-            .as_object()
-            .unwrap()
-            .clone(),
+        to_json(
+            &with("class = 'reserved'\nreplace = 'start-first'\nreplicas = 2\ncanary.replicas = 1")
+                .unwrap(),
+        )
+        .as_object()
+        .unwrap()
+        .clone(),
     );
     let mut written: Vec<&String> = written.keys().collect();
     let schema = schema();
@@ -326,4 +363,55 @@ fn the_schema_has_exactly_the_fields_that_are_written() {
     written.sort();
     described.sort();
     assert_eq!(written, described);
+}
+
+#[test]
+fn https_and_grpc_checks_are_read_and_written_back() {
+    let grpc = |service: &str, tls| Probe::Grpc { service: service.into(), tls };
+    for (fields, probe) in [
+        ("https = '/ready'", Probe::Https("/ready".into())),
+        ("grpc = true", grpc("", false)),
+        ("grpc = true, service = 'shop.Cart', tls = true", grpc("shop.Cart", true)),
+    ] {
+        let spec = with(&format!("ready = {{ {fields} }}")).unwrap();
+        assert_eq!(spec.template.ready.as_ref().unwrap().probe, probe);
+        assert_eq!(parse(to_json(&spec).to_string()), Ok(spec));
+    }
+    for (fields, advice) in [
+        ("grpc = 'shop.Cart'", "name a service with `service`"),
+        ("http = '/', tls = true", "https = "),
+        ("grpc = true, https = '/'", "exactly one"),
+    ] {
+        let error = with(&format!("ready = {{ {fields} }}")).unwrap_err().to_string();
+        assert!(error.contains(advice), "{error}");
+    }
+}
+
+#[test]
+fn a_route_has_one_spelling_and_its_mistakes_are_named() {
+    let route =
+        |fields: &str| with(&format!("expose = {{ {fields} }}")).map(|it| it.expose[0].to_string());
+    for (fields, clean) in [
+        ("host = ' Shop.Example. '", "shop.example/"),
+        ("host = 'bücher.example', path = 'api/'", "xn--bcher-kva.example/api"),
+        ("host = '127.0.0.1', path = '/caf%C3%A9//v1/*'", "127.0.0.1/café/v1"),
+    ] {
+        assert_eq!(route(fields).unwrap(), clean);
+    }
+    for (fields, cause) in [
+        ("path = '/'", "needs a host"),
+        ("host = 'https://shop.example'", "scheme"),
+        ("host = 'shop.example:8080'", "port"),
+        ("host = '*.example'", "wildcards"),
+        ("host = 'a', path = '/a/../b'", "plain prefix"),
+        ("host = 'a', tls = true", "name of a secret"),
+    ] {
+        assert!(route(fields).unwrap_err().to_string().contains(cause), "{fields}");
+    }
+    for other in ["tasks = 1", "protocol = 'tcp'"] {
+        assert_eq!(
+            with(&format!("{other}\nexpose = {{ host = 'a' }}")).unwrap_err().field,
+            "expose"
+        );
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailbound_feed::Request;
-use tailbound_ledger::{Change, Draft, Ledger, Outcome};
+use tailbound_ledger::{Change, Draft, HostChange, Ledger, Outcome};
 use tailbound_model::{HostName, Incarnation, Mono};
 use tailbound_planner::{Dispatcher, Tenure};
 use tailbound_wire::Assignment;
@@ -14,7 +14,7 @@ use crate::{Outlook, Turn, begin_draft};
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
 /// Task changes in one entry. Admissions queue behind its application, which this keeps short.
-const CHANGES_PER_ENTRY: usize = 500;
+const CHANGES_PER_ENTRY: usize = 300;
 
 /// A host that waits for the outcome of one command.
 pub struct Asker {
@@ -62,8 +62,8 @@ impl BatchLane {
         arrived: impl Iterator<Item = Request>,
     ) -> Turn<Asker, Reply> {
         let mut draft = begin_draft(self.tenure, outlook);
-        let (waiting, replies, changes) = take_requests(&mut draft, arrived);
-        self.dispatcher.set_congested(changes >= CHANGES_PER_ENTRY);
+        let (waiting, replies) =
+            take_requests(&mut draft, arrived, |it, change| drop(it.push(change)));
         let (fleet, now) = (outlook.fleet(), outlook.now());
         self.dispatcher.dispatch(&mut draft, &fleet, now);
         self.dispatching = draft.len() > waiting.len();
@@ -72,6 +72,24 @@ impl BatchLane {
             self.proposed = now;
         }
         Turn { draft: due.then_some(draft), waiting, replies }
+    }
+
+    /// Says whether hosts' requests come faster than all entries take them.
+    pub fn set_congested(&mut self, congested: bool) {
+        self.dispatcher.set_congested(congested);
+    }
+
+    /// Drafts an entry of requests alone, for those that arrive while the lane is busy. The ledger checks
+    /// all that they rest on, so they are not tried first, and any number of these entries may be in flight.
+    pub fn plan_overflow(
+        tenure: Tenure,
+        outlook: &impl Outlook,
+        arrived: impl Iterator<Item = Request>,
+    ) -> Turn<Asker, Reply> {
+        let mut draft = begin_draft(tenure, outlook);
+        let (waiting, replies) =
+            take_requests(&mut draft, arrived, |it, change| it.push_last(change.into()));
+        Turn { draft: (!draft.is_empty()).then_some(draft), waiting, replies }
     }
 
     /// Takes the outcomes of a turn's entry, and a ledger that has applied it.
@@ -92,11 +110,11 @@ impl BatchLane {
     }
 }
 
-/// Also returns how much of the entry they fill.
 fn take_requests(
     draft: &mut Draft,
     mut arrived: impl Iterator<Item = Request>,
-) -> (Vec<Asker>, Vec<Reply>, usize) {
+    push: impl Fn(&mut Draft, Change),
+) -> (Vec<Asker>, Vec<Reply>) {
     let (committed, mut askers, mut replies) = (draft.ledger().clone(), Vec::new(), Vec::new());
     let mut changes = 0;
     while changes < CHANGES_PER_ENTRY
@@ -121,15 +139,15 @@ fn take_requests(
             {
                 continue;
             }
-            Request::Hello(hello) => draft.push(Change::Register(hello)),
+            Request::Hello(hello) => push(draft, Change::Host(HostChange::Register(hello))),
             Request::Report(report, _) => {
                 changes += report.tasks.len() + report.notices.len();
-                draft.push(Change::Report(report))
+                push(draft, Change::Host(HostChange::Report(report)))
             }
         };
         askers.push(asker);
     }
-    (askers, replies, changes)
+    (askers, replies)
 }
 
 impl Asker {
@@ -155,6 +173,8 @@ impl Asker {
             tasks: Default::default(),
             removals: Vec::new(),
             sources: Vec::new(),
+            roll_call: 0,
+            freeze_batch: false,
         };
         Some(Reply::Dismiss(self.host, nothing))
     }

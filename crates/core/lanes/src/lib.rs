@@ -12,6 +12,7 @@
 //! A lane never plans while its last entry may still commit, and proposes only in the term in which
 //! it planned: the ledger does not check all that a plan rests on. The two lanes' entries may clash.
 //! The ledger then answers with a conflict, and that command is planned again.
+//! Hosts' reports rest on no plan, so under load they travel in further entries beside the batch lane's.
 
 mod admission;
 mod batch;

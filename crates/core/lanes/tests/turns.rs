@@ -48,7 +48,8 @@ impl Leader {
 }
 
 fn write(client: u128) -> Write<u128> {
-    let request = Request::Access(AccessChange::SetSecret("name".into(), Secret::new("value")));
+    let request =
+        Request::Access(AccessChange::SetSecret("name".parse().unwrap(), Secret::new("value")));
     Write::new(request, None, Some(RequestKey { id: client, fingerprint: 0 }), client)
 }
 
@@ -90,8 +91,13 @@ fn a_write_behind_the_revocation_of_its_token_is_refused_once_that_has_committed
     let mut leader = Leader::default();
     let mut lane = AdmissionLane::begin(leader.tenure(), 1);
     let change = |change| Write::new(Request::Access(change), None, None, 0);
-    let token =
-        Token { name: "ci".into(), role: Role::Deployer, created: UnixMillis(0), expires: None };
+    let token = Token {
+        name: "ci".into(),
+        role: Role::Deployer,
+        created: UnixMillis(0),
+        expires: None,
+        team: None,
+    };
     let made =
         lane.plan(&leader, [change(AccessChange::AddToken([7; 32], token))].into_iter(), empty());
     leader.commit(made.draft);
@@ -117,13 +123,24 @@ fn hello(start: u64) -> FromHost {
         threads_per_core: None,
         missing_controls: vec![],
         virtio: false,
+        version: tailbound_model::cluster_version::LATEST,
+        router_port: 0,
+        alive: Some(Default::default()),
     })
 }
 
 /// The first report of a start that holds the newest assignment.
 fn report(start: u64, ledger: &Ledger) -> FromHost {
     let (host, incarnation) = ("h1".parse().unwrap(), Incarnation(start));
-    let report = Report { host, incarnation, sequence: 1, tasks: vec![], notices: vec![] };
+    let report = Report {
+        host,
+        incarnation,
+        sequence: 1,
+        tasks: vec![],
+        notices: vec![],
+        strays: None,
+        cpu_times: Vec::new(),
+    };
     FromHost::Report(report, ledger.version())
 }
 

@@ -1,16 +1,21 @@
 //! Who may do what, and the secrets that jobs use.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU32};
 
-use imbl::{OrdMap, ordmap::DiffItem};
+use imbl::{OrdMap, OrdSet, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, Memory, Secret, Template, UnixMillis, Version};
+use tailbound_model::{
+    DEFAULT_TEAM, HostName, JobKey, Memory, Secret, SecretKey, TeamName, Template, UnixMillis,
+    Version, counted,
+};
 
 use crate::Refusal;
 
 /// Far more than people and their tools need, so only a script in a loop gets here.
 pub(crate) const MAX_TOKENS: usize = 10_000;
 const MAX_SECRETS: usize = 10_000;
+/// Of either, so that one team's script cannot use up the table.
+const MAX_OF_A_TEAM: usize = 1_000;
 /// They travel to each host of the job, and into the environment of each of its tasks.
 const MAX_SECRETS_OF_JOB: Memory = Memory(256 << 10);
 /// Twice the host names that a cluster can know. One join token may enrol any number of nodes.
@@ -38,6 +43,14 @@ pub struct Token {
     pub created: UnixMillis,
     /// When it stops working.
     pub expires: Option<UnixMillis>,
+    /// The team to which it is confined, or `None` if it acts for all.
+    pub team: Option<TeamName>,
+}
+
+impl Token {
+    pub(crate) fn is_of(&self, team: &str) -> bool {
+        self.team.as_ref().is_some_and(|own| own.as_str() == team)
+    }
 }
 
 /// The cluster's credentials.
@@ -49,8 +62,16 @@ pub struct Access {
     pub tokens: OrdMap<[u8; 32], Token>,
     /// The key that claimed each node name, such as `agent/web-1`.
     pub enrolled: OrdMap<String, String>,
-    /// Secrets, by name.
-    pub secrets: OrdMap<String, Secret>,
+    /// Secrets, by team and name.
+    pub secrets: OrdMap<SecretKey, Secret>,
+    /// How many servers the cluster is meant to have, if that was said.
+    pub servers: Option<NonZeroU32>,
+    /// The API addresses of removed servers that may still have the cluster's keys, by name.
+    #[serde(default)]
+    pub unerased: OrdMap<String, String>,
+    /// The hosts whose present key their tasks have been able to read, named as in `enrolled`.
+    #[serde(default)]
+    pub(crate) exposed: OrdSet<String>,
     /// The nodes that were ever revoked, named as in `enrolled`.
     revoked: OrdMap<String, Revocation>,
 }
@@ -83,9 +104,9 @@ pub enum AccessChange {
     /// Frees a node name, and voids its certificates and the join tokens made so far.
     RevokeNode(String),
     /// Creates or changes a secret. Tasks see a change at their next start.
-    SetSecret(String, Secret),
+    SetSecret(SecretKey, Secret),
     /// Removes a secret that no job uses.
-    RemoveSecret(String),
+    RemoveSecret(SecretKey),
     /// Gives a node name to a key, and voids the certificates of whichever had it before.
     Rekey {
         /// The node's role and name.
@@ -108,6 +129,19 @@ pub enum AccessChange {
     KeepNodeRevoked(String, Version),
     /// Removes the token of this hash and name, as was done after a restored backup.
     KeepTokenRevoked([u8; 32], String),
+    /// Says how many servers the cluster is meant to have.
+    ExpectServers(NonZeroU32),
+    /// Notes a removed server, which has the cluster's keys until it erases them.
+    AwaitErasure {
+        /// Its name.
+        server: String,
+        /// The URL of its API.
+        address: String,
+    },
+    /// The disk of this removed server no longer has the cluster's keys.
+    Erased(String),
+    /// Tells a restored cluster something that its backup lacks.
+    Recover(crate::RecoveryStep),
 }
 
 impl AccessChange {
@@ -130,9 +164,15 @@ impl AccessChange {
             Self::KeepNodeRevoked(node, _) => {
                 format!("a certificate of {node} was revoked after the backup, and stays so")
             }
+            Self::Recover(step) => step.told(),
             Self::KeepTokenRevoked(_, name) => {
                 format!("the token {name} was revoked after the backup, and stays so")
             }
+            Self::ExpectServers(count) => {
+                format!("the cluster is meant to have {}", counted(count.get(), "server"))
+            }
+            Self::AwaitErasure { server, .. } => format!("the server {server} was removed"),
+            Self::Erased(server) => format!("the removed server {server} is erased"),
             Self::SetSecret(name, _) => format!("the secret {name} was set"),
             Self::RemoveSecret(name) => format!("the secret {name} was removed"),
         }
@@ -161,26 +201,48 @@ impl Access {
         newer.collect()
     }
 
-    pub(crate) fn check_secrets(&self, template: &Template) -> Result<(), Refusal> {
-        let missing = template.secrets.iter().find(|(_, name)| !self.secrets.contains_key(*name));
-        if let Some((key, name)) = missing {
+    /// The team whose token or secret `change` is about. Any other change is about the whole cell.
+    pub fn owner<'a>(&'a self, change: &'a AccessChange) -> Option<&'a str> {
+        let token = match change {
+            AccessChange::SetSecret(key, _) | AccessChange::RemoveSecret(key) => {
+                return Some(key.team());
+            }
+            AccessChange::AddToken(_, token) => token,
+            AccessChange::RevokeToken(name) | AccessChange::KeepTokenRevoked(_, name) => {
+                self.tokens.values().find(|token| token.name == *name)?
+            }
+            _ => return None,
+        };
+        token.team.as_ref().map(TeamName::as_str)
+    }
+
+    pub(crate) fn check_secrets(&self, job: &JobKey, template: &Template) -> Result<(), Refusal> {
+        let variables = template.secrets.iter().map(|entry| ("secrets", entry));
+        let missing = (variables.chain(template.secret_files().map(|entry| ("files", entry))))
+            .find(|(_, (_, name))| !self.secrets.contains_key(&job.secret(name)));
+        if let Some((field, (key, name))) = missing {
+            let name = job.secret(name);
             return Err(Refusal::Invalid(format!(
-                "secrets.{key}: there is no secret named {name}; run `tailbound secret set {name}`"
+                "{field}.{key}: there is no secret named {name}; run `tailbound secret set {name}`"
             )));
         }
-        self.check_size(template, None)
+        self.check_size(job, template, None)
             .map_err(|excess| Refusal::Invalid(format!("secrets: {excess}")))
     }
 
     /// Whether a job's secrets fit a task, once the one named has been given its `new` value.
     pub(crate) fn check_size(
         &self,
+        job: &JobKey,
         template: &Template,
-        new: Option<(&String, &Secret)>,
+        new: Option<(&SecretKey, &Secret)>,
     ) -> Result<(), String> {
         let value =
-            |name| new.filter(|new| new.0 == name).map(|new| new.1).or(self.secrets.get(name));
-        let sizes = template.secrets.values().filter_map(value).map(|it| it.expose().len() as u64);
+            |key| new.filter(|new| *new.0 == key).map(|new| new.1).or(self.secrets.get(&key));
+        let sizes = template
+            .secret_names()
+            .filter_map(|name| value(job.secret(name)))
+            .map(|it| it.expose().len() as u64);
         match Memory(sizes.sum()) {
             total if total > MAX_SECRETS_OF_JOB => Err(format!(
                 "together they come to {total}, and a job may have {MAX_SECRETS_OF_JOB}"
@@ -196,6 +258,7 @@ impl Access {
 
     fn revoke_node(&mut self, node: String, at: Version) {
         self.enrolled.remove(&node);
+        self.exposed.remove(&node);
         self.revoked.insert(node, Revocation { at, barred: true });
     }
 
@@ -211,9 +274,21 @@ impl Access {
                     ));
                 }
                 check_room(&self.tokens, hash, MAX_TOKENS, "tokens")?;
+                if let Some(team) = token.team.as_ref().map(TeamName::as_str) {
+                    check_share(team, self.tokens.values().filter(|it| it.is_of(team)), "tokens")?;
+                }
                 self.tokens.insert(*hash, token.clone());
             }
             AccessChange::RevokeToken(name) => self.revoke(name)?,
+            AccessChange::ExpectServers(count) => self.servers = Some(*count),
+            AccessChange::AwaitErasure { server, address } => {
+                self.unerased.insert(server.clone(), address.clone());
+            }
+            AccessChange::Erased(server) => {
+                if self.unerased.remove(server).is_none() {
+                    return invalid(format!("no removed server named {server} is left to erase"));
+                }
+            }
             AccessChange::Enrol { node, key } => {
                 check_room(&self.enrolled, node, MAX_NODES, "enrolled nodes")?;
                 if self.enrolled.entry(node.clone()).or_insert_with(|| key.clone()) != key {
@@ -229,6 +304,7 @@ impl Access {
                 check_room(&self.enrolled, node, MAX_NODES, "enrolled nodes")?;
                 if self.enrolled.insert(node.clone(), key.clone()).as_ref() != Some(key) {
                     self.revoked.insert(node.clone(), Revocation { at, barred: false });
+                    self.exposed.remove(node);
                 }
             }
             AccessChange::Vouch { node, key, .. } => {
@@ -247,8 +323,12 @@ impl Access {
                 }
             }
             AccessChange::KeepTokenRevoked(hash, _) => drop(self.tokens.remove(hash)),
+            AccessChange::Recover(_) => {}
             AccessChange::SetSecret(name, value) => {
                 check_room(&self.secrets, name, MAX_SECRETS, "secrets")?;
+                let others =
+                    self.secrets.keys().filter(|it| it.team() == name.team() && *it != name);
+                check_share(name.team(), others, "secrets")?;
                 self.secrets.insert(name.clone(), value.clone());
             }
             AccessChange::RemoveSecret(name) => {
@@ -264,7 +344,9 @@ impl Access {
         let Some((&hash, token)) = self.tokens.iter().find(|(_, token)| token.name == name) else {
             return Err(Refusal::Invalid(format!("there is no token named {name}")));
         };
-        let lasting_admin = |token: &Token| token.role == Role::Admin && token.expires.is_none();
+        let lasting_admin = |token: &Token| {
+            token.role == Role::Admin && token.expires.is_none() && token.team.is_none()
+        };
         if lasting_admin(token) && self.tokens.values().filter(|it| lasting_admin(it)).count() == 1
         {
             return Err(Refusal::Invalid(format!(
@@ -274,6 +356,14 @@ impl Access {
         self.tokens.remove(&hash);
         Ok(())
     }
+}
+
+fn check_share(team: &str, held: impl Iterator, what: &str) -> Result<(), Refusal> {
+    if team != DEFAULT_TEAM && held.count() >= MAX_OF_A_TEAM {
+        let text = format!("a team keeps at most {MAX_OF_A_TEAM} {what}; remove some");
+        return Err(Refusal::Limit(text));
+    }
+    Ok(())
 }
 
 fn check_room<K: Ord, V>(
@@ -294,7 +384,9 @@ mod tests {
 
     #[test]
     fn a_full_table_takes_changes_but_no_new_names() {
-        let secret = |n: usize| AccessChange::SetSecret(n.to_string(), Secret::new("value"));
+        let secret = |n: usize| {
+            AccessChange::SetSecret(n.to_string().parse().unwrap(), Secret::new("value"))
+        };
         let node = |n: usize| AccessChange::Enrol { node: n.to_string(), key: "key".into() };
         for (limit, change) in [(MAX_SECRETS, secret as fn(usize) -> _), (MAX_NODES, node)] {
             let mut access = Access::default();

@@ -5,10 +5,34 @@ use std::{
     sync::Arc,
 };
 
-use tailbound_model::{Class, JobId, Version};
-use tailbound_wire::{Assignment, Desired, TaskAssignment, TestOrder};
+use tailbound_model::{Class, JobId, TaskId, Version};
+use tailbound_wire::{Amendment, Assignment, Desired, TaskAssignment, TestOrder};
 
 use crate::{Host, HostId, Intent, Ledger, Task, Trial};
+
+/// What a host is told of `task`, if anything. One that is to run is told the `usual`.
+fn desired(task: &Task, usual: Desired) -> Option<Desired> {
+    match task.intent {
+        Intent::Wait(_) => None,
+        Intent::Run if usual == Desired::Standby && task.leaving => Some(Desired::Recalled),
+        Intent::Run => Some(usual),
+        Intent::Stop(_) => Some(Desired::Stop),
+    }
+}
+
+impl Host {
+    fn told(&self) -> impl Iterator<Item = (&Task, Option<Desired>)> {
+        let placed = self.tasks.values().map(|task| (&**task, desired(task, Desired::Run)));
+        placed.chain(self.standby.values().map(|task| (&**task, desired(task, Desired::Standby))))
+    }
+
+    fn desired(&self, id: TaskId) -> Option<Desired> {
+        match self.tasks.get(&id) {
+            Some(task) => desired(task, Desired::Run),
+            None => desired(self.standby.get(&id)?, Desired::Standby),
+        }
+    }
+}
 
 impl Ledger {
     /// The hosts whose assignment changed at or after log index `first`. A forgotten host is among
@@ -20,16 +44,38 @@ impl Ledger {
     /// The host's whole desired state.
     pub fn assignment(&self, host: &Host) -> Assignment {
         let calls = self.calls_from(host);
-        let tasks =
-            host.tasks.values().filter_map(|task| Some((task.id, self.assign(task, &calls)?)));
-        let removals = self.volumes.on(host.id).flat_map(|it| self.deletions_of(it));
+        let tasks = host
+            .told()
+            .filter_map(|(task, desired)| Some((task.id, self.assign(task, desired?, &calls))));
         Assignment {
-            removals: removals.collect(),
-            sources: self.uncounted_on(host.id).map(|(id, _)| id.clone()).collect(),
+            removals: self.deletions_on(host.id).collect(),
+            sources: self.sources_on(host.id).collect(),
             version: Version { epoch: self.version.epoch, index: host.assignment_index },
             incarnation: host.hello.incarnation,
+            roll_call: host.roll_call,
+            freeze_batch: host.is_freezing_batch(),
             tasks: tasks.collect(),
         }
+    }
+
+    /// What turns the host's assignment in `earlier` into its present one, if only batch tasks differ.
+    pub fn amendment(&self, host: &Host, earlier: &Ledger) -> Option<Amendment> {
+        let (old, epoch) = (earlier.hosts.get(host.id.0 as usize)?, self.version.epoch);
+        if earlier.version.epoch != epoch || host.rewritten_index > old.assignment_index {
+            return None;
+        }
+        let changed =
+            host.told().filter(|(task, desired)| task.batch && old.desired(task.id) != *desired);
+        let changed = changed.filter_map(|(task, desired)| {
+            Some((task.id, self.assign(task, desired?, &BTreeMap::new())))
+        });
+        let is_gone = |id: &&TaskId| !host.tasks.contains_key(id) && !host.standby.contains_key(id);
+        Some(Amendment {
+            base: Version { epoch, index: old.assignment_index },
+            version: Version { epoch, index: host.assignment_index },
+            changed: changed.collect(),
+            removed: old.tasks.keys().chain(old.standby.keys()).filter(is_gone).copied().collect(),
+        })
     }
 
     /// Each guaranteed job that a promise on the host waits for, with the jobs that do.
@@ -45,17 +91,17 @@ impl Ledger {
         calls
     }
 
-    fn assign(&self, task: &Task, calls: &BTreeMap<JobId, Vec<JobId>>) -> Option<TaskAssignment> {
-        let desired = match task.intent {
-            Intent::Wait(_) => return None,
-            Intent::Run => Desired::Run,
-            Intent::Stop(_) => Desired::Stop,
-        };
+    fn assign(
+        &self,
+        task: &Task,
+        desired: Desired,
+        calls: &BTreeMap<JobId, Vec<JobId>>,
+    ) -> TaskAssignment {
         let job = &self.jobs[&task.job];
         let template = job.template_of(task).clone();
-        let secrets = template.secrets.iter().filter_map(|(variable, name)| {
-            Some((variable.clone(), self.access.secrets.get(name)?.clone()))
-        });
+        let value = |(key, name): (&String, &String)| {
+            Some((key.clone(), self.access.secrets.get(&job.name().secret(name))?.clone()))
+        };
         let driven = job.spec().load_test.as_ref().zip(template.promise.as_ref());
         let driven = driven.filter(|_| matches!(task.trial, Some(Trial::Driven(_))));
         let load_test = driven.map(|(test, promise)| {
@@ -63,23 +109,37 @@ impl Ledger {
             Arc::new(TestOrder { http: test.http.clone(), rate })
         });
         let volume = job.volume_of(task).map(|id| self.volume_use(id, task.host));
-        Some(TaskAssignment {
+        let run = job.run_numbered(task.run);
+        TaskAssignment {
             volume,
             user: self.unusual_user(job.name(), task.id),
             load_test,
             job: job.id,
             job_name: job.name().clone(),
             index: task.index,
-            count: job.current.replicas,
+            count: run.map_or(job.current.replicas, |run| run.tasks),
             batch: task.batch,
-            timeout: job.spec().timeout.filter(|_| task.batch),
+            timeout: run.map_or(job.spec().timeout, |run| run.timeout).filter(|_| task.batch),
             cpu: task.size.cpu,
-            secrets: secrets.collect(),
+            secrets: template.secrets.iter().filter_map(value).collect(),
+            secret_files: template.secret_files().filter_map(value).collect(),
+            run: task.run,
             priors: self.priors(job, self.host(task.host)),
             reliance: job.reliance(),
-            callers: calls.get(&job.id).cloned().unwrap_or_default(),
+            despite: calls
+                .get(&job.id)
+                .into_iter()
+                .flatten()
+                .chain(&task.despite)
+                .copied()
+                .collect(),
+            share: if task.class.is_committed() {
+                Default::default()
+            } else {
+                job.share_per_task().cpu
+            },
             template,
             desired,
-        })
+        }
     }
 }

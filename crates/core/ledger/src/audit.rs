@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use tailbound_model::{Resources, TaskState};
 
+use tailbound_model::cluster_version::{ADDED, LATEST};
+
 use crate::{Host, Intent, Ledger, Task, VolumeRole};
 
 fn ensure(holds: bool, problem: impl FnOnce() -> String) -> Result<(), String> {
@@ -30,9 +32,9 @@ impl Ledger {
         }
         let (mut queued, mut in_jobs) = (0, 0);
         for job in self.jobs.values() {
-            let consistent = self.waiting.contains(&job.id) == (job.queued() > 0);
+            let consistent = self.waiting.contains(&job.id) == (job.startable() > 0);
             ensure(consistent, || format!("job {} is wrongly indexed", job.name()))?;
-            queued += job.queued();
+            queued += job.unplaced();
             in_jobs += job.live.len();
         }
         let listed = self
@@ -43,11 +45,19 @@ impl Ledger {
         let profiled: BTreeSet<_> =
             profiled.map(|job| (&job.spec().template.command, job.id)).collect();
         ensure(listed.eq(profiled), || "profiled jobs are wrongly indexed".into())?;
+        let stray = self.stray_replacement();
+        ensure(stray.is_none(), || format!("the replacement of {stray:?} is in the wrong stage"))?;
+        let version = self.cluster_version();
+        let early =
+            (version < LATEST).then(|| crate::upgrade::later_than(version, ADDED, self)).flatten();
+        ensure(early.is_none(), || format!("at version {version} it holds {early:?}"))?;
         let spec_bytes = self.count_spec_bytes();
         ensure(self.spec_bytes == spec_bytes, || {
             format!("specifications take {spec_bytes} bytes")
         })?;
         ensure(in_jobs == on_hosts, || format!("jobs list {in_jobs} tasks, hosts {on_hosts}"))?;
+        self.audit_teams()?;
+        self.audit_standby()?;
         let counts = self.counts;
         ensure((counts.queued, counts.placed, counts.running) == (queued, placed, running), || {
             format!("{counts:?} should be {queued} queued, {placed} placed and {running} running")
@@ -67,7 +77,7 @@ impl Ledger {
             volume.ok_or_else(|| format!("the volumes of task {id} are not on its host"))?;
         let started = self.users_of(volume).filter(|task| !matches!(task.intent, Intent::Wait(_)));
         ensure(started.count() == 1, || format!("task {id} shares its volumes"))?;
-        ensure(volume.role == VolumeRole::Home || task.is_stopping(), || {
+        ensure(volume.role() == VolumeRole::Home || task.is_stopping(), || {
             format!("task {id} runs on volumes that its replica has left")
         })
     }

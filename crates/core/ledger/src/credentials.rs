@@ -43,7 +43,7 @@ impl Credentials {
 impl Ledger {
     /// The token that the entry at `index` made under `name`, even if it has been revoked since.
     pub fn token_made(&self, index: u64, name: &str) -> Option<&Token> {
-        let newest_first = self.added.credentials.made.iter().rev();
+        let newest_first = self.credentials.made.iter().rev();
         let made = newest_first.take_while(|made| made.index >= index);
         made.filter(|made| made.index == index).map(|made| &made.token).find(|it| it.name == name)
     }
@@ -53,25 +53,30 @@ impl Ledger {
         self.access.tokens = OrdMap::unit(hash, token);
     }
 
+    /// Changes how many servers a restored backup is meant to have.
+    pub fn expect_servers(&mut self, count: std::num::NonZeroU32) {
+        self.access.servers = Some(count);
+    }
+
     /// Join tokens from before this cannot take the name of `node`.
     pub fn join_tokens_void_before(&self, node: &str) -> Version {
-        let ordered = self.added.credentials.ordered.get(node).copied();
+        let ordered = self.credentials.ordered.get(node).copied();
         ordered.or(self.access.node_revocation(node).map(|it| it.at)).unwrap_or_default()
     }
 
     /// What a rescue token needs beside the authority's key.
     pub fn rescue_key(&self) -> &str {
-        self.added.credentials.rescue_key.as_ref().map_or("", Secret::expose)
+        self.credentials.rescue_key.as_ref().map_or("", Secret::expose)
     }
 
     /// Keeps the servers that a restore leaves behind from making rescue tokens.
     pub fn replace_rescue_key(&mut self, key: Secret) {
-        self.added.credentials.rescue_key = Some(key);
+        self.credentials.rescue_key = Some(key);
     }
 
     /// The hashes of the tokens that were revoked last, oldest first.
     pub fn revoked_tokens(&self) -> impl DoubleEndedIterator<Item = [u8; 32]> {
-        self.added.credentials.revoked_tokens.iter().copied()
+        self.credentials.revoked_tokens.iter().copied()
     }
 
     /// The changes that would bring back those of these revocations that a restore has undone.
@@ -87,8 +92,8 @@ impl Ledger {
     }
 
     pub(crate) fn note_revoked(&mut self, node: &str) {
-        self.added.credentials.ordered.remove(node);
-        self.added.vouched.remove(node);
+        self.credentials.ordered.remove(node);
+        self.vouched.remove(node);
     }
 
     /// Applies a change to anything but secrets. Only a restore may call it outside the log.
@@ -96,7 +101,6 @@ impl Ledger {
         // A restored ledger does not know which names were taken after its backup.
         if let AccessChange::Enrol { node, key } = change
             && self.version.epoch > 0
-            && !self.replays_format_2
             && !self.access.enrolled.contains_key(node)
             && !node.starts_with("server/")
         {
@@ -105,11 +109,11 @@ impl Ledger {
         }
         if let AccessChange::Rekey { node, .. } = change {
             let ordered = self.join_tokens_void_before(node);
-            self.added.credentials.ordered.insert(node.clone(), ordered);
+            self.credentials.ordered.insert(node.clone(), ordered);
         }
         let tokens = self.access.tokens.clone();
         self.access.apply(change, self.version)?;
-        let credentials = &mut self.added.credentials;
+        let credentials = &mut self.credentials;
         match change {
             AccessChange::AddToken(_, token) => {
                 let (at, index) = (self.stamp.steady, self.version.index);
@@ -123,13 +127,18 @@ impl Ledger {
                 }
             }
             AccessChange::Vouch { node, labels, .. } => {
-                self.added.vouched.insert(node.clone(), labels.clone());
+                self.vouched.insert(node.clone(), labels.clone());
             }
-            AccessChange::RevokeNode(node) => self.note_revoked(node),
+            AccessChange::RevokeNode(node) => {
+                self.note_revoked(node);
+                self.strike_relay(node.strip_prefix("relay/"));
+            }
+            AccessChange::Recover(step) => self.recover(step),
             AccessChange::RevokeServer(node, rescue_key) => {
                 self.note_revoked(node);
                 self.replace_rescue_key(rescue_key.clone());
             }
+            // A relay's list is still awaited: it may only have changed its key, and know the most.
             AccessChange::KeepNodeRevoked(node, at) => {
                 if let Some(last) = credentials.ordered.get_mut(node) {
                     *last = *at.max(last);

@@ -1,7 +1,8 @@
 //! Builds a log entry on a private copy of the ledger, so that each command sees those before it.
 
 use crate::{
-    Change, Command, Conflict, Entry, Foreseen, Ledger, Outcome, Receipt, RequestKey, Stamp,
+    Change, Command, Conflict, Entry, Foreseen, JobChange, Ledger, Outcome, Receipt, RequestKey,
+    Stamp,
 };
 
 /// An entry in the making.
@@ -43,8 +44,10 @@ impl Draft {
         self.ledger.apply_command(&self.commands[self.commands.len() - 1], true)
     }
 
-    /// Adds a command without the cost of trying it. No other may follow, as it would not see this one.
-    pub fn push_last(&mut self, mut command: Command) {
+    /// Adds a command without the cost of trying it. No other that depends on it may follow, as it
+    /// would not see this one.
+    pub fn push_last(&mut self, command: Command) {
+        let mut command = self.ledger.readable_by_all(command);
         command.changes.splice(..0, self.foreseen(&command.changes));
         self.commands.push(command);
     }
@@ -60,7 +63,7 @@ impl Draft {
             checks.extend(tasks.filter_map(|task| Foreseen::task(ledger, task)));
         }
         checks.dedup();
-        checks.into_iter().map(Change::Expect).collect()
+        checks.into_iter().map(JobChange::Expect).map(Change::Job).collect()
     }
 
     /// The entry to propose.

@@ -47,7 +47,7 @@ proptest! {
         let mut log = EventLog::default();
         written.iter().for_each(|event| log.push(event.clone()));
 
-        let log: EventLog = postcard::from_bytes(&postcard::to_stdvec(&log).unwrap()).unwrap();
+        let log: EventLog = tailbound_codec::decode(&tailbound_codec::encode(&log)).unwrap();
         let wanted = written.into_iter().filter(|event| event.sequence >= first && event.job.is_some());
         prop_assert!(log.read(&[], first, |event| event.job.is_some()).eq(wanted));
     }
@@ -70,7 +70,7 @@ proptest! {
                 keys.remember(now, key, &outcome);
                 plain.insert(key.id, (now, key, outcome));
             }
-            keys = postcard::from_bytes(&postcard::to_stdvec(&keys).unwrap()).unwrap();
+            keys = tailbound_codec::decode(&tailbound_codec::encode(&keys)).unwrap();
         }
     }
 }

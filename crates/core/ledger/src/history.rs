@@ -2,23 +2,25 @@
 
 use std::{collections::BinaryHeap, sync::Arc, time::Duration};
 
-use imbl::{OrdMap, Vector};
+use imbl::Vector;
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, TaskId, TaskState};
+use tailbound_model::{TaskId, TaskState};
 
-use crate::{HostId, Job, Ledger, Queued, Steady, Task};
+use crate::{HostId, Job, Ledger, Queued, Steady, Task, packed::Packed};
 
 /// How long a job with nothing left to do stays among the others, and a finished task at the least.
 pub const FINISHED_RETENTION: Duration = Duration::from_secs(10 * 60 + 5);
 /// How long a finished task is kept if there is room. Its host keeps its log for that long.
 const LOG_RETENTION: Duration = Duration::from_secs(60 * 60 + 5);
-/// That room, which takes under 48 MB.
+/// That room, which takes about 10 MB.
 const ROOM: usize = 1_000_000;
 /// As many as one answer of logs holds.
 const MISHAPS_PER_JOB: usize = 32;
 /// A job has one chain for each stretch of this many task ids, so that a page of a large job reads
 /// a chain or two and not all its records.
 const IDS_PER_CHAIN: u64 = 4096;
+/// Few enough that the entry which packs them is not held up.
+const BLOCK_TASKS: usize = 1024;
 
 /// A task that has ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,13 +62,31 @@ impl Chains {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct History {
     dropped: u64,
+    /// The newest, which do not fill a block yet.
     kept: Vector<Finished>,
+    #[serde(default)]
+    blocks: Vector<Arc<Packed>>,
+    /// How many of the first block's are dropped.
+    #[serde(default)]
+    skipped: usize,
 }
 
 impl History {
+    fn len(&self) -> usize {
+        self.blocks.len() * BLOCK_TASKS - self.skipped + self.kept.len()
+    }
+
+    fn get(&self, position: u64) -> Option<Finished> {
+        let at = position.checked_sub(self.dropped + 1)? as usize + self.skipped;
+        match self.blocks.get(at / BLOCK_TASKS) {
+            Some(block) => Some(block.get(at % BLOCK_TASKS)),
+            None => self.kept.get(at - self.blocks.len() * BLOCK_TASKS).cloned(),
+        }
+    }
+
     /// Appends `record`, and links it into its job's `chains`.
     pub(crate) fn push(&mut self, mut record: Finished, chains: &mut Chains) {
-        let position = self.dropped + self.kept.len() as u64 + 1;
+        let position = self.dropped + self.len() as u64 + 1;
         match chains.find(record.id) {
             Ok(at) => {
                 let head = std::mem::replace(&mut chains.0[at].head, position);
@@ -79,15 +99,27 @@ impl History {
             }
         }
         self.kept.push_back(record);
+        while self.kept.len() >= BLOCK_TASKS {
+            let rest = self.kept.split_off(BLOCK_TASKS);
+            self.blocks.push_back(Arc::new(Packed::of(self.kept.iter())));
+            self.kept = rest;
+        }
     }
 
     fn expire(&mut self, now: Steady, room: usize) {
-        while let Some(oldest) = self.kept.front()
+        while let Some(oldest) = self.get(self.dropped + 1)
             && now.since(oldest.at)
-                > if self.kept.len() > room { FINISHED_RETENTION } else { LOG_RETENTION }
+                > if self.len() > room { FINISHED_RETENTION } else { LOG_RETENTION }
         {
-            self.kept.pop_front();
             self.dropped += 1;
+            if self.blocks.is_empty() {
+                self.kept.pop_front();
+                continue;
+            }
+            self.skipped = (self.skipped + 1) % BLOCK_TASKS;
+            if self.skipped == 0 {
+                self.blocks.pop_front();
+            }
         }
     }
 
@@ -96,18 +128,18 @@ impl History {
     }
 
     /// The records of `chains`, newest first.
-    fn follow(&self, chains: &[Chain]) -> impl Iterator<Item = &Finished> + use<'_> {
+    fn follow(&self, chains: &[Chain]) -> impl Iterator<Item = Finished> + use<'_> {
         let mut next: BinaryHeap<u64> = chains.iter().map(|chain| chain.head).collect();
         std::iter::from_fn(move || {
             let position = next.pop()?;
-            let record = self.kept.get(position.checked_sub(self.dropped + 1)? as usize)?;
+            let record = self.get(position)?;
             next.extend((record.back > 0).then(|| position - u64::from(record.back)));
             Some(record)
         })
     }
 
     /// In no order, records with ids above `after`, among which are the `limit` lowest.
-    fn lowest(&self, chains: &Chains, after: TaskId, limit: usize) -> Vec<&Finished> {
+    fn lowest(&self, chains: &Chains, after: TaskId, limit: usize) -> Vec<Finished> {
         let (Ok(first) | Err(first)) = chains.find(after);
         let mut found = Vec::new();
         for &chain in &chains.0[first..] {
@@ -120,19 +152,15 @@ impl History {
     }
 }
 
-/// Each job's last tasks that failed or were stopped, oldest first, so that other jobs' tasks cannot
-/// crowd out the way to their logs.
-pub(crate) type Mishaps = OrdMap<JobId, Vec<(TaskId, HostId, Steady)>>;
-
 /// A task at any stage of its life.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Listed<'a> {
     /// Waiting for a host.
     Queued(Queued),
     /// On a host.
     Live(&'a Task),
     /// Ended.
-    Finished(&'a Finished),
+    Finished(Finished),
 }
 
 impl Listed<'_> {
@@ -148,21 +176,22 @@ impl Listed<'_> {
 
 impl Ledger {
     pub(crate) fn expire_history(&mut self) {
-        self.history.expire(self.stamp.steady, if self.replays_format_2 { 0 } else { ROOM });
+        self.history.expire(self.stamp.steady, ROOM);
     }
 
     pub(crate) fn note_mishap(&mut self, task: &Task) {
         let now = self.stamp.steady;
-        let kept = self.added.mishaps.entry(task.job).or_default();
+        let job = self.job_mut(task.job);
+        let mut kept = job.mishaps.to_vec();
         kept.retain(|(.., at)| now.since(*at) <= LOG_RETENTION);
         kept.push((task.id, task.host, now));
-        kept.drain(..kept.len().saturating_sub(MISHAPS_PER_JOB));
+        job.mishaps = kept[kept.len().saturating_sub(MISHAPS_PER_JOB)..].into();
     }
 
     /// The job's last tasks that failed or were stopped within the hour, and that a crowded history
     /// no longer has. The newest is first.
     pub fn crowded_out(&self, job: &Job) -> impl Iterator<Item = (TaskId, HostId)> {
-        let kept = self.added.mishaps.get(&job.id).into_iter().flatten().rev();
+        let kept = job.mishaps.iter().rev();
         kept.filter(|(task, _, at)| {
             self.stamp.steady.since(*at) <= LOG_RETENTION && !self.history.has(&job.finished, *task)
         })
@@ -170,7 +199,7 @@ impl Ledger {
     }
 
     /// The job's recently finished tasks, newest first.
-    pub fn finished_of(&self, job: &Job) -> impl Iterator<Item = &Finished> {
+    pub fn finished_of(&self, job: &Job) -> impl Iterator<Item = Finished> {
         self.history.follow(&job.finished.0)
     }
 
@@ -178,6 +207,7 @@ impl Ledger {
     pub fn list_tasks<'a>(&'a self, job: &'a Job, after: TaskId, limit: usize) -> Vec<Listed<'a>> {
         let live = job.live.range(after..).filter(|(id, _)| **id > after).take(limit);
         let mut tasks: Vec<Listed> = (job.queue.iter(after, limit).map(Listed::Queued))
+            .chain(self.standby_after(job, after).take(limit).map(Listed::Queued))
             .chain(live.map(|(id, host)| Listed::Live(&self.host(*host).tasks[id])))
             .chain(
                 self.history.lowest(&job.finished, after, limit).into_iter().map(Listed::Finished),
@@ -213,7 +243,7 @@ mod tests {
         }
         history.expire(Steady(FINISHED_RETENTION.as_millis() as u64 + 100), 0);
         let mut kept = order[100..].to_vec();
-        assert!(history.follow(&chains.0).map(|record| &record.id.0).eq(kept.iter().rev()));
+        assert!(history.follow(&chains.0).map(|record| record.id.0).eq(kept.iter().rev().copied()));
 
         kept.sort_unstable();
         for after in [0, 1, IDS_PER_CHAIN - 50, IDS_PER_CHAIN, TASKS - 1, TASKS, u64::MAX] {
@@ -223,6 +253,21 @@ mod tests {
             found.sort_unstable();
             assert!(found.iter().take(100).eq(kept.iter().filter(|id| **id > after).take(100)));
         }
+    }
+
+    #[test]
+    fn a_finished_task_of_a_large_cell_takes_under_twelve_bytes() {
+        let (mut history, mut chains) = (History::default(), vec![Chains::default(); 100]);
+        let used = allocation_counter::measure(|| {
+            for at in 0..200_000 {
+                let (id, host) = (TaskId(at * 7919 % 200_000), HostId(at as u32 * 613 % 50_000));
+                let (index, state, at) =
+                    (id.0 as u32 % 2000, TaskState::Succeeded, Steady(at / 20));
+                let task = Finished { id, index, host, state, reason: None, at, back: 0 };
+                history.push(task, &mut chains[id.0 as usize / 2000]);
+            }
+        });
+        assert!(used.bytes_current < 12 * 200_000, "{used:?}");
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Memory, Resources, TaskId};
-use tailbound_wire::Hello;
+use tailbound_wire::{Hello, Strays};
 
 use crate::{Steady, Task};
 
@@ -54,6 +54,47 @@ pub struct Host {
     pub assignment_index: u64,
     /// The last report applied.
     pub report_sequence: u64,
+    /// The log index at which it was last asked to report everything again.
+    #[serde(default)]
+    pub roll_call: u64,
+    /// What its present agent has said since then of processes outside its assignment.
+    #[serde(default)]
+    pub strays: Option<Strays>,
+    /// What is held against it, if anything.
+    #[serde(default)]
+    pub health: Option<Arc<crate::Health>>,
+    /// What the leaders have made of its present silence.
+    #[serde(default)]
+    pub missed: Option<Missed>,
+    /// The batch tasks that wait here for the room of a task of their job. They count as queued.
+    #[serde(default)]
+    pub standby: BTreeMap<TaskId, Arc<Task>>,
+    /// The log index at which its assignment last changed in more than its batch tasks.
+    #[serde(default)]
+    pub(crate) rewritten_index: u64,
+}
+
+/// A host's silence, as it is handed from one leader to the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Missed {
+    /// Since when leaders that heard other hosts have had no measurement of this one.
+    pub since: Option<Steady>,
+    /// Which of its replicas get a stand-in.
+    pub stand_ins: StandIns,
+    /// Whether the servers or the relays may be the ones that are cut off. Its replicas are then not stopped.
+    pub is_doubtful: bool,
+}
+
+/// Which replicas of a silent host get a stand-in, if they may run twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StandIns {
+    /// Those of promises whose other replicas miss their target.
+    #[default]
+    IfShort,
+    /// Those of every promise, since callers cannot reach the host either.
+    Promises,
+    /// Those of every service, since the host has had its time.
+    All,
 }
 
 impl Host {

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{
-    Class, JobId, JobName, JobSpec, Millicores, Origin, Profile, Resource, Resources, Shape,
-    TaskId, Template, UnixMillis,
+    Class, JobId, JobKey, JobSpec, Millicores, Origin, Profile, Resource, Resources, Shape, TaskId,
+    Template, UnixMillis,
 };
 
 use crate::{
@@ -21,8 +21,8 @@ pub struct Job {
     pub id: JobId,
     /// Its present version.
     pub current: Release,
-    /// The last version before it whose rollout completed.
-    pub stable: Option<Release>,
+    /// The last good version of each of its latest programs, oldest first. See [`Job::stable`].
+    pub good: Vec<Release>,
     /// The log index that declared the present version.
     pub declared_index: u64,
     /// When that was.
@@ -30,7 +30,7 @@ pub struct Job {
     /// How far the present version has come.
     pub rollout: Rollout,
     /// The latest version whose rollout failed.
-    pub failed_version: Option<FailedVersion>,
+    pub failed_version: Option<Box<FailedVersion>>,
     /// Whether a client has stopped it.
     pub stopped: bool,
     /// Why it cannot have the room that it needs.
@@ -48,7 +48,6 @@ pub struct Job {
     /// Tasks that failed, with no retry left, in the same time.
     pub failed: u64,
     /// Which those were, and where its tasks ran.
-    #[serde(default)]
     pub run: Arc<Run>,
     /// When its schedule last came due, or was set.
     pub scheduled: UnixMillis,
@@ -64,13 +63,45 @@ pub struct Job {
     /// What its tasks are expected to do, if it is best-effort and its program is known.
     pub forecast: Option<Box<Forecast>>,
     /// How long the present version's tasks took to succeed.
-    #[serde(default)]
     pub lengths: Lengths,
     pub(crate) templates: BTreeMap<u32, Arc<Template>>,
     pub(crate) queue: Queue,
     pub(crate) finished: Chains,
     /// When it ran out of tasks for good.
     pub(crate) ended: Option<Steady>,
+    /// The spells of its present version before the one that its counters are of, oldest first.
+    #[serde(default)]
+    pub(crate) past_runs: Arc<[crate::PastRun]>,
+    /// When it had more queued and was last left with no task on a host.
+    #[serde(default)]
+    pub(crate) emptied: Steady,
+    /// Its last tasks that failed or were stopped, oldest first, so that other jobs' tasks cannot
+    /// crowd out the way to their logs.
+    #[serde(default)]
+    pub(crate) mishaps: Arc<[(TaskId, HostId, Steady)]>,
+    /// Whether a new version cut its scheduled run short. That starts again once its tasks have gone.
+    #[serde(default)]
+    pub(crate) run_cut_short: bool,
+    /// Its part of what its team's best-effort tasks hold.
+    #[serde(default)]
+    pub(crate) held: Resources,
+    /// When replicas that were added may go.
+    #[serde(default)]
+    pub(crate) scaling: Option<Box<crate::Scaling>>,
+    /// The log index at which it last changed, or one of its replicas did, or the standing of their hosts.
+    #[serde(default)]
+    pub modified_index: u64,
+    /// Present until the present version is promoted, if it began as a canary.
+    pub canary: Option<Box<crate::CanaryStage>>,
+    /// Its latest versions, oldest first.
+    #[serde(default)]
+    pub notes: Arc<[crate::VersionNote]>,
+    /// See [`Job::runs`].
+    #[serde(default)]
+    pub(crate) runs: Arc<[crate::BatchRun]>,
+    /// The hosts of its standbys.
+    #[serde(default)]
+    pub(crate) standby: OrdMap<TaskId, HostId>,
 }
 
 /// One version of a job, with what has been learned about its size.
@@ -89,11 +120,21 @@ pub struct Release {
     /// What is known of its program's capacity, against its targets.
     pub profile: Option<Arc<Profile>>,
     /// Whether its replicas wait for a load test.
-    #[serde(default)]
     pub untested: bool,
+    /// The `max_replicas` that its file gave, if a `scale` has made it equal to `replicas`.
+    #[serde(default)]
+    pub ceiling: Option<u32>,
+    /// Whether its count comes from a `scale` since its file was applied.
+    #[serde(default)]
+    pub scaled: bool,
 }
 
 impl Release {
+    /// What a new task of it gets.
+    pub fn size(&self) -> Resources {
+        Resources { cpu: self.cpu, memory: self.spec.template.memory }
+    }
+
     /// Whether going from `other` to this one replaces replicas: by other ones, or on other hosts.
     pub fn runs_otherwise_than(&self, other: &Self) -> bool {
         self.revision != other.revision || self.spec.require != other.spec.require
@@ -156,8 +197,13 @@ pub enum JobState {
 }
 
 impl Job {
+    /// What its automatic scaling remembers.
+    pub fn scaling(&self) -> crate::Scaling {
+        self.scaling.as_deref().copied().unwrap_or_default()
+    }
+
     /// Its name.
-    pub fn name(&self) -> &JobName {
+    pub fn name(&self) -> &JobKey {
         &self.current.spec.name
     }
 
@@ -173,7 +219,7 @@ impl Job {
 
     /// What a new task of it gets.
     pub fn size(&self) -> Resources {
-        Resources { cpu: self.current.cpu, memory: self.spec().template.memory }
+        self.current.size()
     }
 
     /// Whether it runs, and has measurements of its own.
@@ -185,6 +231,11 @@ impl Job {
     /// The template that one of its live tasks runs.
     pub fn template_of(&self, task: &Task) -> &Arc<Template> {
         &self.templates[&task.revision]
+    }
+
+    /// Whether its first version is still rolling out.
+    pub fn is_starting(&self) -> bool {
+        self.stable().is_none() && self.rollout == Rollout::Rolling
     }
 
     /// Its cron expression.
@@ -200,19 +251,32 @@ impl Job {
         self.queue.len()
     }
 
-    /// Those tasks, in the order of dispatch.
+    /// How many of them its `max_running` lets start now.
+    pub fn startable(&self) -> u64 {
+        let most = self.spec().max_running.map_or(u64::MAX, u64::from);
+        self.queued().min(most.saturating_sub(self.live.len() as u64))
+    }
+
+    /// What one of its best-effort tasks counts against its team's share. Once its program has been
+    /// measured, declaring less CPU does not lower that.
+    pub fn share_per_task(&self) -> Resources {
+        let cpu = self.forecast.as_ref().map(|it| Millicores::from_cores(it.cores.into()));
+        Resources { cpu: cpu.unwrap_or(self.current.cpu), ..self.size() }
+    }
+
+    /// Its queued tasks, in the order of dispatch.
     pub fn queue(&self) -> impl Iterator<Item = Queued> {
         self.queue.iter(TaskId(0), usize::MAX)
     }
 
-    /// Whether it has no task, placed or queued.
+    /// Whether it has no task, placed or queued, and no run that waits.
     pub fn is_idle(&self) -> bool {
-        self.live.is_empty() && self.queued() == 0
+        self.live.is_empty() && self.queued() == 0 && !self.awaits_others()
     }
 
     /// Whether `task` fills one of the present version's places.
     pub fn is_current(&self, task: &Task) -> bool {
-        task.revision == self.current.revision
+        task.revision == self.release_at(task.index).revision
             && task.index < self.current.replicas
             && !task.is_stopping()
             && !task.leaving
@@ -230,12 +294,12 @@ impl Job {
         match self.rollout {
             _ if self.stopped && self.is_idle() => JobState::Stopped,
             _ if self.stopped => JobState::Stopping,
-            _ if self.live.is_empty() && self.queued() > 0 => JobState::Queued,
+            _ if self.live.is_empty() && !self.is_idle() => JobState::Queued,
             Rollout::Rolling | Rollout::RollingBack => JobState::Deploying,
             Rollout::Failed => JobState::Failed,
             _ if !self.is_idle() || !self.spec().shape.is_batch() => JobState::Running,
             _ if self.schedule().is_some() => JobState::Scheduled,
-            _ if self.failed > 0 => JobState::Failed,
+            _ if self.failed > 0 || self.run.skipped => JobState::Failed,
             _ => JobState::Succeeded,
         }
     }

@@ -36,22 +36,16 @@ impl RequestKey {
     }
 }
 
+/// A key, its fingerprint, its time and its encoded outcome. A tuple spares the field numbers.
 #[derive(Serialize, Deserialize)]
-struct Record<'a> {
-    #[serde(with = "postcard::fixint::le")]
-    id: u128,
-    #[serde(with = "postcard::fixint::le")]
-    fingerprint: u64,
-    at: Steady,
-    outcome: &'a [u8],
-}
+struct Record<'a>(u128, u64, Steady, #[serde(with = "tailbound_codec::bytes")] &'a [u8]);
 
 impl<'a> Record<'a> {
     /// Takes the first record off `shard`.
     fn take(shard: &mut &'a [u8]) -> Option<Self> {
         let record;
         (record, *shard) =
-            (!shard.is_empty()).then(|| postcard::take_from_bytes(shard).expect(REMEMBERED))?;
+            (!shard.is_empty()).then(|| tailbound_codec::take(shard).expect(REMEMBERED))?;
         Some(record)
     }
 }
@@ -69,18 +63,18 @@ impl Keys {
     pub(crate) fn recall(&self, key: RequestKey) -> Option<Outcome> {
         let mut shard = &self.shards.get(&key.shard())?[..];
         let mut records = std::iter::from_fn(|| Record::take(&mut shard));
-        let record = records.find(|record| record.id == key.id)?;
-        Some(if record.fingerprint == key.fingerprint {
-            postcard::from_bytes(record.outcome).expect(REMEMBERED)
+        let Record(_, fingerprint, _, outcome) = records.find(|Record(id, ..)| *id == key.id)?;
+        Some(if fingerprint == key.fingerprint {
+            tailbound_codec::decode(outcome).expect(REMEMBERED)
         } else {
             Outcome::Refused(Refusal::KeyReused)
         })
     }
 
     pub(crate) fn remember(&mut self, now: Steady, key: RequestKey, outcome: &Outcome) {
-        let outcome = &postcard::to_stdvec(outcome).expect("an outcome can be encoded");
-        let record = Record { id: key.id, fingerprint: key.fingerprint, at: now, outcome };
-        let record = postcard::to_stdvec(&record).expect("a record can be encoded");
+        let outcome = &tailbound_codec::encode(outcome);
+        let record = Record(key.id, key.fingerprint, now, outcome);
+        let record = tailbound_codec::encode(&record);
         let shard = self.shards.entry(key.shard()).or_default();
         *shard = [shard, &record[..]].concat().into();
         self.by_age.push_back(key.shard());
@@ -91,9 +85,9 @@ impl Keys {
         while let Some(&number) = self.by_age.front() {
             let shard = &self.shards[&number];
             let mut rest = &shard[..];
-            let oldest = Record::take(&mut rest).expect(REMEMBERED);
+            let Record(_, _, oldest, _) = Record::take(&mut rest).expect(REMEMBERED);
             let crowded = self.by_age.len() > MAX_KEYS || self.bytes > MAX_BYTES;
-            if !crowded && now.since(oldest.at) <= KEY_RETENTION {
+            if !crowded && now.since(oldest) <= KEY_RETENTION {
                 return;
             }
             self.bytes -= shard.len() - rest.len();
@@ -141,7 +135,7 @@ mod tests {
     fn the_oldest_go_when_there_are_too_many() {
         let keys = keys_of(MAX_KEYS + 10, accepted);
         assert_eq!([9, 10].map(|id| keys.recall(key(id))), [None, Some(accepted(10))]);
-        assert!(postcard::to_stdvec(&keys).unwrap().len() < 45 * MAX_KEYS);
+        assert!(tailbound_codec::encode(&keys).len() < 45 * MAX_KEYS);
     }
 
     #[test]

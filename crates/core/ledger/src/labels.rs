@@ -1,45 +1,55 @@
 //! Which of a host's labels a job's `require` may rely on.
 //!
 //! A host, or its relay, can claim any label. So a job with secrets heeds only those that the host's
-//! join token gave it.
+//! join token gave it. It also requires one of a host whose tasks could read its key, and pose as it.
 
 use std::collections::BTreeMap;
 
 use imbl::OrdMap;
 use tailbound_model::JobSpec;
+use tailbound_wire::{Hello, NO_USERS, SECRETS_WITHOUT_ROOT};
 
-use crate::{Host, Ledger, Standing};
+use crate::{Host, Ledger};
 
 /// The labels that an operator gave each host, under its name as in [`crate::Access::enrolled`].
 pub(crate) type Vouched = OrdMap<String, BTreeMap<String, String>>;
 
+/// A job implies this label for each of its fields that some agents are too old to know. No host has it.
+pub const NEWER_AGENT: &str = "needs a newer agent for";
+
 impl Ledger {
     /// The labels that the join token of `node` gave it.
     pub fn vouched_labels(&self, node: &str) -> Option<&BTreeMap<String, String>> {
-        self.added.vouched.get(node)
+        self.vouched.get(node)
     }
 
     /// The first label that `spec` requires, and that `host` lacks or is not believed to have.
-    pub fn missing_label<'a>(
-        &self,
-        host: &Host,
-        spec: &'a JobSpec,
-    ) -> Option<(&'a String, &'a String)> {
-        let is_trusting = spec.template.secrets.is_empty() || self.replays_format_2;
-        let vouched = |key| self.vouched_labels(&format!("agent/{}", host.name()))?.get(key);
-        spec.require.iter().find(|&(key, value)| {
+    pub fn missing_label<'a>(&self, host: &Host, spec: &'a JobSpec) -> Option<(&'a str, &'a str)> {
+        let is_trusting = !spec.template.has_secrets();
+        let node = || format!("agent/{}", host.name());
+        let is_vouched = |(key, value): (&str, &str)| {
+            self.vouched_labels(&node()).and_then(|it| it.get(key)).is_some_and(|it| it == value)
+        };
+        let mut required = spec.require.iter().map(|(key, value)| (key.as_str(), value.as_str()));
+        let missing = required.find(|&(key, value)| {
             // Its certificate names it.
-            let is_believed = || is_trusting || key == "host" || vouched(key) == Some(value);
-            host.hello.labels.get(key) != Some(value) || !is_believed()
-        })
+            let is_believed = || is_trusting || key == "host" || is_vouched((key, value));
+            host.hello.labels.get(key).is_none_or(|it| it != value) || !is_believed()
+        });
+        let is_exposed = || shares_user(&host.hello) || self.access.exposed.contains(&node());
+        let lacks_permit = || !is_trusting && is_exposed() && !is_vouched(SECRETS_WITHOUT_ROOT);
+        let unknown = || Some((NEWER_AGENT, host.too_old_for(&spec.template)?));
+        missing.or_else(|| lacks_permit().then_some(SECRETS_WITHOUT_ROOT)).or_else(unknown)
     }
 
-    /// Format 2 did not say where a label came from, and the jobs that rely on one must go on.
-    pub(crate) fn vouch_for_labels_of_format_2(&mut self) {
-        let hosts = self.hosts.iter().filter(|host| host.standing != Standing::Forgotten);
-        let labelled = hosts.filter(|host| host.hello.labels.len() > 1);
-        self.added.vouched = labelled
-            .map(|host| (format!("agent/{}", host.name()), host.hello.labels.clone()))
-            .collect();
+    /// A task that has read the key could say that the agent has root. So only a new key ends this.
+    pub(crate) fn note_exposure(&mut self, hello: &Hello) {
+        if shares_user(hello) {
+            self.access.exposed.insert(format!("agent/{}", hello.host));
+        }
     }
+}
+
+fn shares_user(hello: &Hello) -> bool {
+    hello.missing_controls.iter().any(|control| control == NO_USERS)
 }

@@ -125,9 +125,12 @@ impl Ledger {
         let Some(job) = self.job(id) else { return };
         match *lesson {
             Lesson::Footprint(_, footprint) => {
-                self.programs.learn(Words::of(&job.spec().template), footprint);
+                self.programs.learn(Words::of(job), footprint);
             }
-            Lesson::Forecast(_, forecast) => self.job_mut(id).forecast = Some(Box::new(forecast)),
+            Lesson::Forecast(_, forecast) => {
+                self.job_mut(id).forecast = Some(Box::new(forecast));
+                self.recount_held(id);
+            }
             Lesson::Exposure(_, exposure) => self.job_mut(id).exposure = Some(Box::new(exposure)),
             Lesson::Ties(_, ref ties) => self.tie(id, ties),
         }

@@ -8,59 +8,91 @@
 //! how readers, snapshots, a [`Draft`] and all-or-none commands each get a view of their own.
 
 mod access;
-mod added;
 mod apply;
 mod assignment;
 mod audit;
+mod bouts;
+mod canary;
 mod change;
+mod copy;
 mod credentials;
 mod draft;
 #[cfg(test)]
 mod encoded;
 mod events;
+mod exec;
+mod health;
 mod history;
 mod host;
+mod import;
 mod job;
 mod keys;
 mod labels;
 mod lessons;
+mod mentions;
 mod outcome;
+mod packed;
+mod pipeline;
 mod programs;
 mod progress;
 mod queue;
+mod quota;
 mod records;
+mod recovery;
+mod replacement;
+mod routes;
 mod runs;
+mod scaling;
 mod specs;
 mod state;
-mod stored;
 mod task;
+mod teams;
 mod ties;
 mod time;
+mod touched;
+mod upgrade;
+mod usage;
 mod users;
+mod versions;
 mod volumes;
 mod words;
 
 pub use access::{Access, AccessChange, Revocation, Role, Token};
-pub use change::{Cause, Change, Command, Declaration, Entry, Foreseen, Grant, TaskRef};
+pub use bouts::Bouts;
+pub use canary::{CanaryEvidence, CanaryStage, Comparison, Served};
+pub use change::{
+    BatchChange, Cause, Change, ClusterChange, Command, Declaration, Entry, Foreseen, Grant,
+    HostChange, JobChange, RolloutChange, TaskRef, VolumeChange,
+};
+pub use copy::{Volume, VolumeRole};
 pub use draft::{Draft, Transaction};
 pub use events::{Event, EventKind, EventRef, KEPT_EVENTS, Topic};
+pub use health::{Freeze, Health, Sickness, Symptom};
 pub use history::{FINISHED_RETENTION, Finished, Listed};
-pub use host::{Host, HostId, Standing};
+pub use host::{Host, HostId, Missed, StandIns, Standing};
 pub use job::{FailedVersion, Job, JobState, KnownHarm, Release, Rollout};
 pub use keys::RequestKey;
+pub use labels::NEWER_AGENT;
 pub use lessons::{Exposure, Footprint, Forecast, Lengths, Lesson, PerResource, RESOURCES, Tally};
+pub use mentions::ANOTHER_TEAMS_JOB;
 pub use outcome::{
     Conflict, Displaced, Exclusion, NoRoom, Obstacle, Outcome, Placement, Receipt, Refusal,
 };
+pub use pipeline::{BatchRun, RunTerms};
 pub use programs::{Programs, Relative};
 pub use progress::{Bar, Course, Track};
 pub use queue::Queued;
-pub use records::{MAX_RECORDS, RECORD_RETENTION, Run};
+pub use records::{MAX_RECORDS, RECORD_RETENTION, Record, Run};
+pub use recovery::RecoveryStep;
+pub use replacement::{Outgoing, Reason, Replacement, Stage, Step};
 pub use runs::PastRun;
+pub use scaling::Scaling;
 pub use state::{Ledger, TaskCounts};
-pub use stored::Stored;
 pub use task::{Afterwards, Intent, Task, Trial};
+pub use teams::{Limits, Setting, Team, TeamChange, Teams};
 pub use ties::Ties;
 pub use time::{Stamp, Steady};
-pub use volumes::{Volume, VolumeOrder, VolumeRole};
+pub use usage::{Meter, Usage};
+pub use versions::VersionNote;
+pub use volumes::VolumeOrder;
 pub use words::Words;

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, JobId, JobName, Resources, TaskId};
+use tailbound_model::{HostName, JobId, JobKey, Resources, TaskId};
 
 /// The result of applying one command.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,10 +27,13 @@ pub struct Receipt {
     pub version: u32,
     /// Whether the job was already as requested.
     pub unchanged: bool,
-    /// One for each replica of a guaranteed or reserved job.
+    /// One for each replica of a guaranteed or reserved job, but for those on lost hosts.
     pub placements: Vec<Placement>,
     /// Best-effort tasks that give up their memory for it.
     pub displaced: Vec<Displaced>,
+    /// The id of the run that it asked for.
+    #[serde(default)]
+    pub run: Option<u32>,
 }
 
 /// Where one replica is.
@@ -48,7 +51,7 @@ pub struct Placement {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Displaced {
     /// Its job.
-    pub job: JobName,
+    pub job: JobKey,
     /// The task.
     pub task: TaskId,
     /// Its host.
@@ -66,7 +69,7 @@ pub enum Refusal {
     Impossible(String),
     /// No such job.
     #[error("there is no job named {0}; `tailbound status` lists the jobs")]
-    UnknownJob(JobName),
+    UnknownJob(JobKey),
     /// No such host.
     #[error("there is no host named {0}; `tailbound hosts` lists the hosts")]
     UnknownHost(HostName),
@@ -102,6 +105,12 @@ pub enum Refusal {
     /// The request's token was revoked before its turn came.
     #[error("this token was revoked")]
     Revoked,
+    /// No such team.
+    #[error("there is no team named {0}; `tailbound team list` lists the teams")]
+    UnknownTeam(String),
+    /// The team's quota or its bound on queued tasks does not allow it; the text gives the numbers.
+    #[error("{0}")]
+    OverQuota(String),
 }
 
 /// Why not every replica fits.
@@ -158,6 +167,8 @@ pub enum Obstacle {
     Labels,
     /// It declined one of the job's replicas, or one is being moved away from it.
     Leaving,
+    /// It flaps, loses packets or has turned slow.
+    Sick,
 }
 
 impl fmt::Display for Obstacle {
@@ -173,6 +184,7 @@ impl fmt::Display for Obstacle {
             Self::Port => "with the port taken",
             Self::Draining => "being emptied",
             Self::Labels => "without the required labels",
+            Self::Sick => "in bad health",
             Self::Leaving => "that a replica is leaving",
         })
     }
@@ -222,6 +234,9 @@ pub enum Conflict {
     /// It counted on an earlier command of its entry, which did not go as drafted.
     #[error("an earlier command did not go as drafted")]
     Premise,
+    /// The growth would pass the team's quota.
+    #[error("the team's quota would be exceeded")]
+    OverQuota,
 }
 
 /// Why a change stopped.

@@ -143,7 +143,7 @@ mod tests {
     use super::*;
 
     fn words(command: &str) -> Words {
-        Words::of(&Template::new(command.split('|').map(String::from).collect()))
+        Words::seeded(&Template::new(command.split('|').map(String::from).collect()), 0)
     }
 
     /// Each command's footprint carries its position, as its `cores`.
@@ -198,8 +198,7 @@ mod tests {
             programs.learn(words(&name), Footprint::default());
         }
         assert_eq!(programs.count(), MAX_PROGRAMS);
-        let copy: Programs =
-            postcard::from_bytes(&postcard::to_stdvec(&programs).unwrap()).unwrap();
+        let copy: Programs = tailbound_codec::decode(&tailbound_codec::encode(&programs)).unwrap();
         assert!(copy == programs && copy.by_word.len() == programs.by_word.len());
     }
 }

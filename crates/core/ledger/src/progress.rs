@@ -2,21 +2,20 @@
 
 use std::time::Duration;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tailbound_model::{Incarnation, JobId, TaskId};
+use tailbound_model::{JobId, TaskId};
 use tailbound_wire::Phase;
 
 use crate::{
-    Conflict, Host, HostId, Job, Ledger, Release, Rollout, Stamp, Standing, Steady, Task, TaskRef,
+    Conflict, Host, HostId, Job, Ledger, Outgoing, Release, Replacement, Rollout, Stamp, Standing,
+    Steady, Task, TaskRef,
 };
 
 /// A longer time without a commit is an outage, and no mere election.
 const OUTAGE: Duration = Duration::from_secs(5);
 /// The longest that a load balancer backs off after its polls have failed.
 const POLL_BACKOFF: Duration = Duration::from_secs(20);
-/// A replica that has not been ready for this long is down, and no longer starting.
-const STARTING: Duration = Duration::from_secs(60);
 /// For this long after its rollout a new program can still fail.
 const WATCH: Duration = Duration::from_secs(60);
 
@@ -26,10 +25,7 @@ pub(crate) struct Progress {
     courses: OrdMap<JobId, Course>,
     /// For a best-effort service, the host on which an old replica has gone to make way for a queued one.
     ways: OrdMap<JobId, HostId>,
-    /// The version before a program that was scaled or restarted while it could still fail, and when that was.
-    fallbacks: OrdMap<JobId, (Release, Steady)>,
-    /// Each place that a drain took from a host, until a proven replica fills it elsewhere.
-    owed: OrdSet<(JobId, u32, HostId)>,
+    pub(crate) replacements: OrdMap<Outgoing, Replacement>,
     /// When the last outage ended, and for how long load balancers may back off from then.
     outage: (Steady, Duration),
 }
@@ -51,10 +47,11 @@ pub struct Track {
     pub unasked: bool,
     /// Whether it was placed to move another off its host.
     pub is_move: bool,
+    /// Its runs of bad windows.
+    #[serde(default)]
+    pub bouts: crate::Bouts,
     /// The registration of the agent that last started it.
     agent: u64,
-    /// The start of the agent that last said how it is.
-    reporter: Option<Incarnation>,
 }
 
 /// The past of one service's rollout.
@@ -66,10 +63,9 @@ pub struct Course {
     pub vacated: Steady,
     /// When its present version was rolled out.
     pub completed: Option<Steady>,
-    /// The `max_replicas` that its file gave, if a `scale` has made it equal to `replicas`.
-    pub ceiling: Option<u32>,
-    /// The same for its last good version.
-    pub(crate) stable_ceiling: Option<u32>,
+    /// When its program was scaled or restarted while it could still fail.
+    #[serde(default)]
+    prolonged: Option<Steady>,
 }
 
 /// How the replicas that a version replaces did under traffic.
@@ -89,24 +85,24 @@ fn runs_on(job: &Job, next: &Release) -> bool {
 impl Ledger {
     /// What is remembered of a replica.
     pub fn track(&self, task: &Task) -> Track {
-        self.added.progress.tracks.get(&task.id).copied().unwrap_or_default()
+        self.progress.tracks.get(&task.id).copied().unwrap_or_default()
     }
 
     /// What is remembered of a service's rollout.
     pub fn course(&self, job: &Job) -> Course {
-        self.added.progress.courses.get(&job.id).copied().unwrap_or_default()
+        self.progress.courses.get(&job.id).copied().unwrap_or_default()
     }
 
     /// The open hosts on which room has been made for a job's next replica, with that job.
     pub fn ways(&self) -> impl Iterator<Item = (&Job, &Host)> {
-        let ways = self.added.progress.ways.iter();
+        let ways = self.progress.ways.iter();
         let ways = ways.filter_map(|(job, host)| Some((self.job(*job)?, self.host(*host))));
         ways.filter(|(job, host)| job.queued() > 0 && host.is_open())
     }
 
     /// Keeps the room that is coming free on `host` for the job's next replica, or with `None` ceases to.
     pub(crate) fn set_way(&mut self, job: JobId, host: Option<HostId>) {
-        let ways = &mut self.added.progress.ways;
+        let ways = &mut self.progress.ways;
         if ways.get(&job).copied() != host {
             *ways = ways.alter(|_| host, job);
         }
@@ -115,30 +111,24 @@ impl Ledger {
     /// Whether the job's program has only just replaced another, and fails if it keeps exiting.
     pub fn is_watched(&self, job: &Job) -> bool {
         let is_recent = |at| self.stamp.steady.since(at) < WATCH;
-        let earlier = self.fallback(job.id).or(job.stable.as_ref());
-        earlier.is_some_and(|earlier| earlier.revision != job.current.revision)
-            && self.course(job).completed.is_some_and(is_recent)
+        let Course { completed, prolonged, .. } = self.course(job);
+        let is_new = job.stable().is_some_and(|stable| stable.revision != job.current.revision);
+        (is_new || prolonged.is_some_and(is_recent)) && completed.is_some_and(is_recent)
     }
 
-    fn fallback(&self, job: JobId) -> Option<&Release> {
-        let (release, kept) = self.added.progress.fallbacks.get(&job)?;
-        (self.stamp.steady.since(*kept) < WATCH).then_some(release)
+    fn is_prolonged(&self, job: &Job) -> bool {
+        self.course(job).prolonged.is_some_and(|at| self.stamp.steady.since(at) < WATCH)
     }
 
-    /// Keeps the way back from a watched program, if `next` only changes how much of it runs, or restarts it.
-    pub(crate) fn keep_fallback(&mut self, job: &Job, next: &Release) {
-        let runs_on = runs_on(job, next);
-        if runs_on && self.fallback(job.id).is_some() {
+    /// Begins the watch of a new program again, once, if `next` only changes how much of it runs, or restarts it.
+    pub(crate) fn prolong_watch(&mut self, job: &Job, next: &Release) {
+        let is_same = job.current.is_same_program(&next.spec);
+        if job.spec().shape.is_batch() || is_same && self.is_prolonged(job) {
             return;
         }
-        let earlier = job.stable.clone().filter(|it| {
-            runs_on
-                && self.is_watched(job)
-                && it.spec.template != job.spec().template
-                && !self.replays_format_2
-        });
-        let (fallbacks, now) = (&mut self.added.progress.fallbacks, self.stamp.steady);
-        *fallbacks = fallbacks.alter(|_| Some((earlier?, now)), job.id);
+        let is_new = job.stable().is_some_and(|it| it.spec.template != job.spec().template);
+        let prolonged = (is_same && is_new && self.is_watched(job)).then_some(self.stamp.steady);
+        self.course_mut(job.id).prolonged = prolonged;
     }
 
     /// Whether the present version alone serves, with proven replicas, and its rollout only lacks a host.
@@ -158,24 +148,12 @@ impl Ledger {
             })
     }
 
-    /// The version to put back in place of the last good one, now that the present one has failed.
-    pub(crate) fn take_fallback(&mut self, job: JobId) -> Option<Release> {
-        let release = self.fallback(job).cloned();
-        self.added.progress.fallbacks.remove(&job);
-        release
-    }
-
-    /// The job's places that a drain still waits for, each with the host that it was taken from.
-    pub fn owed_by(&self, job: &Job) -> impl Iterator<Item = (u32, HostId)> {
-        let places = (job.id, 0, HostId(0))..(job.id, job.current.replicas, HostId(0));
-        self.added.progress.owed.range(places).map(|&(_, index, host)| (index, host))
-    }
-
-    /// The places that were taken from `host` by its drain, and are not yet filled elsewhere.
-    pub fn owed_to(&self, host: &Host) -> impl Iterator<Item = (&Job, u32)> {
-        let owed = self.added.progress.owed.iter().filter(move |(.., from)| *from == host.id);
-        let owed = owed.filter_map(|&(job, index, _)| Some((self.job(job)?, index)));
-        owed.filter(|(job, index)| *index < job.current.replicas)
+    /// The present version has failed. Returns whether its program was still watched when it was
+    /// scaled or restarted, so that the version before that is not a good one either.
+    pub(crate) fn end_watch(&mut self, job: JobId) -> bool {
+        let was_prolonged = self.is_prolonged(&self.jobs[&job]);
+        self.course_mut(job).prolonged = None;
+        was_prolonged
     }
 
     /// Whether the host is being drained, is empty, and all that it served is served elsewhere.
@@ -188,20 +166,23 @@ impl Ledger {
 
     /// Why the host may run more than its tasks, as after a restore.
     pub fn unknown_work(&self, host: &Host) -> Option<&'static str> {
-        let notes = &self.added.volumes;
-        if self.awaits_resume() && !notes.reported.contains(&host.id) {
+        if self.awaits_resume() && !self.has_reported_volumes(host.id) {
             return Some(
                 "it has not said since the restore what it runs, and which volumes it has",
             );
         }
-        (notes.stopping_forgotten.contains(&host.id) || notes.lingering.contains_key(&host.id))
-            .then_some("it is still stopping a task that the servers do not know")
+        let Some(strays) = host.strays.filter(|it| it.under.epoch == self.version.epoch) else {
+            return Some("it has yet to say whether it runs tasks that the servers do not know");
+        };
+        (strays.count > 0
+            || self.volumes.reports.get(&host.id).is_some_and(|it| !it.lingering.is_empty()))
+        .then_some("it is still stopping a task that the servers do not know")
     }
 
     /// When the cluster last came back from a time without a commit, and for how long load balancers
     /// may back off from then.
     pub fn last_outage(&self) -> (Steady, Duration) {
-        self.added.progress.outage
+        self.progress.outage
     }
 
     /// A leader with a quorum commits every second. Between terms the cluster's clock stands still, so
@@ -211,30 +192,19 @@ impl Ledger {
         let gap = next.steady.since(self.stamp.steady).max(Duration::from_millis(by_wall));
         if gap > OUTAGE && !self.jobs.is_empty() {
             // One that was still backing off from the outage before has seen a single long one.
-            let (ended, backoff) = self.added.progress.outage;
+            let (ended, backoff) = self.progress.outage;
             let earlier =
                 if self.stamp.steady.since(ended) < backoff { backoff } else { Duration::ZERO };
-            self.added.progress.outage = (next.steady, (earlier + gap).min(POLL_BACKOFF));
+            self.progress.outage = (next.steady, (earlier + gap).min(POLL_BACKOFF));
         }
     }
 
     pub(crate) fn track_mut(&mut self, task: TaskId) -> &mut Track {
-        self.added.progress.tracks.entry(task).or_default()
+        self.progress.tracks.entry(task).or_default()
     }
 
     pub(crate) fn course_mut(&mut self, job: JobId) -> &mut Course {
-        self.added.progress.courses.entry(job).or_default()
-    }
-
-    /// Whether the task's phase comes from its host's present agent. If not, a reboot may have ended it.
-    pub fn is_reported(&self, task: &Task) -> bool {
-        self.track(task).reporter == Some(self.host(task.host).hello.incarnation)
-    }
-
-    pub(crate) fn note_reporter(&mut self, task: &Task) {
-        if !task.batch {
-            self.track_mut(task.id).reporter = Some(self.host(task.host).hello.incarnation);
-        }
+        self.progress.courses.entry(job).or_default()
     }
 
     /// Notes what its host now says of `task`, which is still as it was before.
@@ -263,8 +233,9 @@ impl Ledger {
         if task.batch {
             return;
         }
-        self.added.progress.tracks.remove(&task.id);
-        if let Some(course) = self.added.progress.courses.get_mut(&task.job) {
+        self.progress.tracks.remove(&task.id);
+        self.note_departure(task.outgoing());
+        if let Some(course) = self.progress.courses.get_mut(&task.job) {
             course.vacated = self.stamp.steady;
         }
     }
@@ -273,45 +244,15 @@ impl Ledger {
         let (job, index) = self.task(task).map(|it| (it.job, it.index)).ok_or(Conflict::Task)?;
         self.track_mut(task.task).proven = true;
         if !self.host(task.host).draining {
-            self.forgive_place(job, index);
+            self.note_successor(job, index);
         }
         Ok(())
     }
 
-    pub(crate) fn forgive_place(&mut self, job: JobId, index: u32) {
-        self.forgive((job, index, HostId(0))..=(job, index, HostId(u32::MAX)));
-    }
-
-    /// Notes the places that the host's drain has to fill elsewhere, or drops them if it has ended.
-    pub(crate) fn note_drain(&mut self, id: HostId) {
-        let host = self.hosts[id.0 as usize].clone();
-        let (Progress { owed, tracks, .. }, now) = (&mut self.added.progress, self.stamp.steady);
-        if host.draining {
-            let has_served =
-                |task: &Task| tracks.get(&task.id).is_some_and(|it| it.last_ready.is_some());
-            let is_starting = |task: &Task| {
-                task.restarts == 0 && !has_served(task) && now.since(task.since) < STARTING
-            };
-            let served = host.tasks.values().filter(|task| !task.batch && !task.is_stopping());
-            let served = served.filter(|task| task.was_ready() || is_starting(task));
-            owed.extend(served.map(|task| (task.job, task.index, id)));
-        } else {
-            *owed = owed.iter().copied().filter(|(.., from)| *from != id).collect();
-        }
-    }
-
     /// Drops what is remembered of a job that no longer is a service.
     pub(crate) fn end_course(&mut self, job: JobId) {
-        self.added.progress.courses.remove(&job);
+        self.progress.courses.remove(&job);
         self.set_way(job, None);
-        self.added.progress.fallbacks.remove(&job);
-        self.forgive((job, 0, HostId(0))..=(job, u32::MAX, HostId(u32::MAX)));
-    }
-
-    fn forgive(&mut self, places: std::ops::RangeInclusive<(JobId, u32, HostId)>) {
-        let owed = &mut self.added.progress.owed;
-        for place in owed.range(places).copied().collect::<Vec<_>>() {
-            owed.remove(&place);
-        }
+        self.end_replacements(job);
     }
 }

@@ -19,12 +19,15 @@ pub struct Queued {
     pub moves: u8,
     /// The host that it is being moved to.
     pub bound_for: Option<HostId>,
+    /// The id of its run, if it is a batch task.
+    #[serde(default)]
+    pub run: u32,
 }
 
 impl Queued {
     /// A first attempt at position `index`, yet to be given its id.
     pub(crate) fn at(index: u32) -> Self {
-        Self { id: TaskId(0), index, failures: 0, moves: 0, bound_for: None }
+        Self { id: TaskId(0), index, failures: 0, moves: 0, bound_for: None, run: 0 }
     }
 
     fn plus(self, offset: u32) -> Self {
@@ -61,6 +64,14 @@ impl Queue {
             self.runs.clear();
         }
         Some(first)
+    }
+
+    /// Removes the task at position `index`, if it was queued by itself.
+    pub(crate) fn remove_single(&mut self, index: u32) -> Option<Queued> {
+        let (&key, _) =
+            self.runs.iter().find(|(_, (it, count))| (it.index, *count) == (index, 1))?;
+        self.len -= 1;
+        self.runs.remove(&key).map(|(task, _)| task)
     }
 
     /// In the order of dispatch, leaving out ids up to `after` and taking `limit` of each run.

@@ -9,9 +9,9 @@ use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 use bytes::Bytes;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, JobName, TaskState, UnixMillis};
+use tailbound_model::{JobId, JobKey, TaskId, TaskState, UnixMillis};
 
-use crate::{Conflict, Finished, HostId, Job, Ledger, Steady, history::Chains};
+use crate::{Conflict, Finished, HostId, Job, Ledger, Steady};
 
 /// How long the record of an ended job is kept, unless there are too many.
 pub const RECORD_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -37,6 +37,11 @@ pub struct Run {
     failed: Vec<u64>,
     /// The first few of those.
     failures: Vec<Finished>,
+    /// Tasks with lower ids are of earlier runs.
+    pub first_task: Option<TaskId>,
+    /// Whether a run was skipped.
+    #[serde(default)]
+    pub(crate) skipped: bool,
 }
 
 impl Run {
@@ -82,8 +87,9 @@ impl Job {
     }
 }
 
+/// An ended job, as it is kept.
 #[derive(Serialize, Deserialize)]
-struct Record {
+pub struct Record {
     /// Without its earlier version, or a second copy of its template.
     job: Job,
     /// Those besides its run's failures.
@@ -92,20 +98,20 @@ struct Record {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Records {
-    by_name: OrdMap<JobName, (u64, Bytes)>,
+    by_name: OrdMap<JobKey, (u64, Bytes)>,
     /// Under the numbers in `by_name`.
-    by_age: OrdMap<u64, (Steady, JobName)>,
+    by_age: OrdMap<u64, (Steady, JobKey)>,
     written: u64,
     bytes: usize,
 }
 
 impl Records {
     fn read(&self, name: &str) -> Option<Record> {
-        Some(postcard::from_bytes(&self.by_name.get(name)?.1).expect(ENCODED))
+        Some(tailbound_codec::decode(&self.by_name.get(name)?.1).expect(ENCODED))
     }
 
-    fn write(&mut self, now: Steady, record: &Record) {
-        let encoded = postcard::to_stdvec(record).expect("a record can be encoded");
+    pub(crate) fn write(&mut self, now: Steady, record: &Record) {
+        let encoded = tailbound_codec::encode(record);
         let name = record.job.name();
         self.remove(name);
         self.written += 1;
@@ -114,7 +120,7 @@ impl Records {
         self.by_name.insert(name.clone(), (self.written, Bytes::copy_from_slice(&encoded)));
     }
 
-    pub(crate) fn remove(&mut self, name: &JobName) {
+    pub(crate) fn remove(&mut self, name: &JobKey) {
         // Checked first, because even an idle write copies a path of the shared tree.
         if self.by_name.contains_key(name)
             && let Some((number, encoded)) = self.by_name.remove(name)
@@ -151,16 +157,24 @@ impl Ledger {
         !self.job_ids.contains_key(name) && self.records.by_name.contains_key(name)
     }
 
+    pub(crate) fn recorded(&self, name: &JobKey) -> Option<Job> {
+        Some(self.records.read(name.as_str())?.job)
+    }
+
     /// A copy in which the job with this name is revived, if it has only a record.
     pub fn revived(&self, name: &str) -> Option<Self> {
         let mut copy = self.has_only_record(name).then(|| self.clone())?;
         copy.revive(name).ok().map(|()| copy)
     }
 
-    /// The jobs that have only a record and whose names sort after `name`, in that order.
-    pub fn recorded_after<'a>(&'a self, name: &'a str) -> impl Iterator<Item = Job> + 'a {
+    /// The `wanted` jobs that have only a record and whose names sort after `name`, in that order.
+    pub fn recorded_after<'a>(
+        &'a self,
+        name: &'a str,
+        wanted: impl Fn(&JobKey) -> bool + 'a,
+    ) -> impl Iterator<Item = Job> + 'a {
         let names = self.records.by_name.range::<_, str>((Bound::Excluded(name), Bound::Unbounded));
-        let gone = names.filter(|(name, _)| !self.job_ids.contains_key(*name));
+        let gone = names.filter(move |(name, _)| wanted(name) && !self.job_ids.contains_key(*name));
         gone.filter_map(|(name, _)| Some(self.records.read(name.as_str())?.job))
     }
 
@@ -172,12 +186,25 @@ impl Ledger {
                 let failures = &job.run.failures;
                 let others =
                     self.finished_of(job).filter(|task| failures.iter().all(|it| it.id != task.id));
-                others.take(TASKS_LISTED - failures.len()).cloned().collect()
+                others.take(TASKS_LISTED - failures.len()).collect()
             },
             |earlier| earlier.tasks,
         );
-        let finished = if self.replays_format_2 { Chains::default() } else { job.finished.clone() };
-        let job = Job { stable: None, templates: BTreeMap::new(), finished, ..job.clone() };
+        let job = Job {
+            good: Vec::new(),
+            templates: BTreeMap::new(),
+            past_runs: Arc::default(),
+            emptied: Steady::default(),
+            blocked_at: Steady::default(),
+            queued_since: Steady::default(),
+            scheduled: UnixMillis(0),
+            modified_index: 0,
+            mishaps: Arc::default(),
+            notes: job.notes[job.notes.len().saturating_sub(1)..].into(),
+            runs: job.runs[job.runs.len().saturating_sub(crate::pipeline::RUNS_IN_A_RECORD)..]
+                .into(),
+            ..job.clone()
+        };
         self.records.write(self.stamp.steady, &Record { job, tasks });
     }
 
@@ -190,7 +217,6 @@ impl Ledger {
         let (record, now) = (self.records.read(name).ok_or(Conflict::Job)?, self.stamp.steady);
         self.records.write(now, &record);
         let Record { mut job, mut tasks } = record;
-        job.templates.insert(job.current.revision, job.spec().template.clone());
         job.ended = Some(now);
         tasks.extend_from_slice(&job.run.failures);
         tasks.sort_unstable_by_key(|task| (task.at, task.id));
@@ -204,29 +230,5 @@ impl Ledger {
         self.job_ids.insert(job.name().clone(), job.id);
         self.jobs.insert(job.id, Arc::new(job));
         Ok(())
-    }
-
-    /// Makes up the runs and records that format 1 did not keep, from the last ten minutes' tasks.
-    pub(crate) fn begin_records(&mut self) {
-        for before in self.jobs.clone().values() {
-            let mut job = Job::clone(before);
-            let mut seen = std::collections::BTreeSet::new();
-            seen.extend(self.tasks_of(before).map(|(task, _)| task.index));
-            let mut uncounted = before.failed;
-            for task in self.finished_of(before).filter(|task| task.at >= before.declared) {
-                if seen.insert(task.index) && task.state == TaskState::Failed && uncounted > 0 {
-                    uncounted -= 1;
-                    job.note_failed(task.index);
-                }
-                job.note_finished(task);
-            }
-            let ago = job.ended.map(|at| self.stamp.steady.since(at).as_millis() as u64);
-            Arc::make_mut(&mut job.run).ended =
-                ago.map(|ago| UnixMillis(self.stamp.wall.0.saturating_sub(ago)));
-            self.jobs.insert(job.id, Arc::new(job));
-            if ago.is_some() {
-                self.archive(before.id);
-            }
-        }
     }
 }

@@ -1,6 +1,5 @@
 //! What is remembered of a best-effort job once its counters or its tasks have gone.
 
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, JobSpec};
 
@@ -22,20 +21,6 @@ pub struct PastRun {
     pub failed: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Runs {
-    past: OrdMap<JobId, Vec<PastRun>>,
-    /// When a job that had more queued was last left with no task on a host.
-    emptied: OrdMap<JobId, Steady>,
-}
-
-impl Runs {
-    pub(crate) fn forget(&mut self, job: JobId) {
-        self.past.remove(&job);
-        self.emptied.remove(&job);
-    }
-}
-
 impl Job {
     /// Whether a submission of `spec` finds the job there. Only `run` repeats a batch job that was stopped.
     pub fn is_kept_by(&self, spec: &JobSpec) -> bool {
@@ -45,20 +30,19 @@ impl Job {
 
 impl Ledger {
     /// The latest spells of the job's present version before the one that its counters are of, oldest first.
-    pub fn past_runs(&self, job: &Job) -> &[PastRun] {
-        self.added.runs.past.get(&job.id).map_or(&[], Vec::as_slice)
+    pub fn past_runs<'a>(&self, job: &'a Job) -> &'a [PastRun] {
+        &job.past_runs
     }
 
     /// Since when the job has had tasks queued and none on a host, if that is so.
     pub fn starved_since(&self, job: &Job) -> Option<Steady> {
-        let emptied = self.added.runs.emptied.get(&job.id).copied().unwrap_or_default();
-        (job.queued() > 0 && job.live.is_empty()).then_some(job.queued_since.max(emptied))
+        (job.queued() > 0 && job.live.is_empty()).then_some(job.queued_since.max(job.emptied))
     }
 
     /// The job's last task has left its host.
     pub(crate) fn note_emptied(&mut self, id: JobId) {
         if self.jobs[&id].queued() > 0 {
-            self.added.runs.emptied.insert(id, self.stamp.steady);
+            self.job_mut(id).emptied = self.stamp.steady;
         }
     }
 
@@ -70,11 +54,11 @@ impl Ledger {
             self.job_mut(id).run = Default::default();
             return;
         }
-        let past = self.added.runs.past.entry(id).or_default();
+        let job = self.job_mut(id);
+        let mut past = job.past_runs.to_vec();
         let from = past.last().map_or(0, |last| last.until);
         past.push(PastRun { from, until, succeeded: job.succeeded, failed: job.failed });
-        past.drain(..past.len().saturating_sub(KEPT));
-        let job = self.job_mut(id);
+        job.past_runs = past[past.len().saturating_sub(KEPT)..].into();
         (job.succeeded, job.failed, job.run) = Default::default();
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_model::{Check, JobSpec, Memory, Probe, Shape, SpanFilter, Template};
+use tailbound_model::{Check, Contents, JobSpec, Memory, Probe, Shape, SpanFilter, Template};
 
 use crate::{Job, Ledger, Refusal};
 
@@ -25,13 +25,28 @@ fn template_bytes(template: &Template) -> u64 {
     let Template { command, image, env, secrets, ports, ready, live, spans, volumes, .. } =
         template;
     let SpanFilter { include, exclude, .. } = spans;
-    let checks = ready.iter().chain(live).flat_map(|Check { probe, port, .. }| match probe {
-        Probe::Http(path) => port.iter().chain(Some(path)),
+    let checks = ready.iter().chain(live).map(Box::as_ref);
+    let checks = checks.flat_map(|Check { probe, port, .. }| match probe {
+        Probe::Http(text) | Probe::Https(text) | Probe::Grpc { service: text, .. } => {
+            port.iter().chain(Some(text))
+        }
         Probe::Tcp => port.iter().chain(None),
     });
     let lists = [command, include, exclude, volumes].into_iter().flatten();
     let maps = [env, secrets].into_iter().flat_map(keys_and_values);
     bytes_of(lists.chain(maps).chain(image).chain(ports.keys()).chain(checks))
+        + bytes_of(template.calling.idempotent.iter())
+        + keys_bytes(&template.calling.calls)
+        + files_bytes(template)
+}
+
+fn files_bytes(Template { files, fetch, .. }: &Template) -> u64 {
+    let contents = files.values().map(|contents| match contents {
+        Contents::Bytes(bytes) => STRING_BYTES + bytes.len() as u64,
+        Contents::Expanded(text) | Contents::Secret(text) => STRING_BYTES + text.len() as u64,
+    });
+    let fetches = fetch.iter().flat_map(|it| [&it.url, &it.sha256, &it.to]);
+    bytes_of(files.keys().chain(fetches)) + contents.sum::<u64>()
 }
 
 /// Without its template, which versions may share.
@@ -41,16 +56,22 @@ fn placement_bytes(spec: &JobSpec) -> u64 {
         Shape::Service { .. } => None,
     };
     let load_test = spec.load_test.as_ref().map(|test| &test.http);
-    let dependencies = spec.depends_on.iter().map(|job| STRING_BYTES + job.as_str().len() as u64);
     bytes_of(keys_and_values(&spec.require).chain(&spec.spread).chain(schedule).chain(load_test))
-        + dependencies.sum::<u64>()
+        + keys_bytes(&spec.depends_on)
+        + bytes_of(spec.expose.iter().flat_map(|it| it.tls.iter().chain([&it.host, &it.path])))
+}
+
+fn keys_bytes(jobs: &[tailbound_model::JobRef]) -> u64 {
+    jobs.iter().map(|job| STRING_BYTES + job.as_str().len() as u64).sum()
 }
 
 impl Job {
-    /// Of its present version, the one to roll back to, and those that its tasks still run.
+    /// Of its present version, those to roll back to, and those that its tasks still run.
     pub(crate) fn spec_bytes(&self) -> u64 {
-        let releases = std::iter::once(&self.current).chain(&self.stable);
-        let templates = self.templates.values().map(|template| template_bytes(template));
+        let releases = std::iter::once(&self.current).chain(&self.good);
+        let unlisted = self.templates.is_empty().then_some(&self.spec().template);
+        let templates =
+            self.templates.values().chain(unlisted).map(|template| template_bytes(template));
         releases.map(|release| placement_bytes(&release.spec)).chain(templates).sum()
     }
 }
@@ -71,7 +92,7 @@ impl Ledger {
         }
         Err(Refusal::Limit(format!(
             "job specifications take {} MiB, and this one's {more} bytes would pass the limit of \
-             {}{whose}; stop jobs, or keep long commands and environments in files. A job's bytes \
+             {}{whose}; stop jobs, or move large commands and files to `fetch`. A job's bytes \
              are freed 10 minutes after it ends",
             self.spec_bytes >> 20,
             Memory(limit),

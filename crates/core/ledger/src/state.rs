@@ -3,13 +3,23 @@
 use std::{ops::Range, sync::Arc};
 
 use imbl::{OrdMap, OrdSet, Vector};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tailbound_model::{HostName, JobId, JobName, Secret, Version};
+use serde::{Deserialize, Serialize};
+use tailbound_model::{HostName, JobId, JobKey, Secret, Version};
 
 use crate::{
     Access, Event, EventRef, Host, HostId, Job, Outcome, Programs, RequestKey, Stamp, Standing,
-    Steady, Task, TaskRef, Topic, added::Added, events::EventLog, history::History, keys::Keys,
-    records::Records, volumes::Volumes,
+    Steady, Task, TaskRef, Topic,
+    credentials::Credentials,
+    events::{Bystanders, EventLog, Numbering},
+    history::History,
+    keys::Keys,
+    labels::Vouched,
+    progress::Progress,
+    records::Records,
+    recovery::Recovery,
+    teams::Teams,
+    users::Users,
+    volumes::Volumes,
 };
 
 /// An epoch is named by the Unix millisecond of its restore, and numbers jobs and tasks from this
@@ -19,7 +29,6 @@ const IDS_PER_EPOCH_MILLISECOND: u64 = 1000;
 
 /// The cluster's replicated state. Cloning it is O(1).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct Ledger {
     pub(crate) version: Version,
     pub(crate) stamp: Stamp,
@@ -27,13 +36,12 @@ pub struct Ledger {
     pub(crate) last_task: u64,
     pub(crate) counts: TaskCounts,
     pub(crate) jobs: OrdMap<JobId, Arc<Job>>,
-    pub(crate) job_ids: OrdMap<JobName, JobId>,
+    pub(crate) job_ids: OrdMap<JobKey, JobId>,
     /// Jobs that the planner keeps an eye on: services and schedules.
     pub(crate) tended: OrdSet<JobId>,
     /// Running jobs that have measurements of their own, under their command.
-    #[serde(default)]
     pub(crate) profiled: OrdMap<Vec<String>, OrdSet<JobId>>,
-    /// Jobs with queued tasks.
+    /// Jobs with queued tasks that may start.
     pub(crate) waiting: OrdSet<JobId>,
     /// Jobs that ran out of tasks, oldest first.
     pub(crate) ended: Vector<(Steady, JobId)>,
@@ -45,57 +53,41 @@ pub struct Ledger {
     pub(crate) events: EventLog,
     pub(crate) keys: Keys,
     pub(crate) access: Access,
-    /// The index of the last entry after which the value of some secret was no longer held.
-    #[serde(default)]
+    /// The index of the last entry after which some secret's value was no longer held, or that raised the version.
     pub(crate) erased_at: u64,
-    #[serde(default)]
     pub(crate) records: Records,
-    #[serde(default)]
     pub(crate) volumes: Volumes,
+    pub(crate) recovery: Recovery,
     /// The jobs that format 1 held. Their user ids were made from their ids, and stay as they were.
-    #[serde(default)]
-    pub(crate) first_ids: OrdMap<JobName, JobId>,
-    #[serde(default)]
+    pub(crate) first_ids: OrdMap<JobKey, JobId>,
     pub(crate) programs: Programs,
     /// The sum of every job's [`Job::spec_bytes`].
-    #[serde(skip)]
     pub(crate) spec_bytes: u64,
-    /// It is stored after all the rest.
-    #[serde(skip)]
-    pub(crate) added: Added,
-    /// Set only while an entry of format 2 is applied, by the rules of its time.
-    #[serde(skip)]
-    pub(crate) replays_format_2: bool,
-}
-
-/// A ledger that is encoded as format 2 had it, without [`Added`].
-#[derive(Clone, Debug)]
-pub(crate) struct Format2(pub Ledger);
-
-impl Serialize for Format2 {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Ledger::serialize(&self.0, serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Format2 {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let ledger = Ledger::deserialize(deserializer)?;
-        Ok(Self(Ledger { spec_bytes: ledger.count_spec_bytes(), ..ledger }))
-    }
-}
-
-impl Serialize for Ledger {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (Format2(self.clone()), &self.added).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Ledger {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (Format2(ledger), added) = Deserialize::deserialize(deserializer)?;
-        Ok(Self { added, ..ledger })
-    }
+    pub(crate) credentials: Credentials,
+    pub(crate) users: Users,
+    pub(crate) vouched: Vouched,
+    pub(crate) event_numbers: Numbering,
+    pub(crate) bystanders: Bystanders,
+    pub(crate) progress: Progress,
+    /// See [`Self::cluster_version`].
+    #[serde(default)]
+    pub(crate) cluster_version: u32,
+    #[serde(default)]
+    pub(crate) routes: crate::routes::Routes,
+    #[serde(default)]
+    pub(crate) teams: Teams,
+    /// The hosts that have a health record.
+    #[serde(default)]
+    pub(crate) ailing: OrdSet<HostId>,
+    /// The milliseconds between leaders, in which tasks ran but the cluster's clock stood still.
+    #[serde(default)]
+    pub(crate) leaderless_ms: u64,
+    /// The name of each job that a run waits for, with that run's job and id.
+    #[serde(default)]
+    pub(crate) followers: OrdSet<(JobKey, JobId, u32)>,
+    /// The jobs of which the command being applied has ended a run.
+    #[serde(default)]
+    pub(crate) ended_runs: std::collections::BTreeSet<JobId>,
 }
 
 /// Tasks by state. The last two count from the cluster's start.
@@ -128,14 +120,19 @@ impl Ledger {
         self.last_job = self.last_job.max(first);
         self.last_task = self.last_task.max(first);
         self.begin_volume_search();
-        self.added.event_numbers.leap(self.events.kept().end, first);
+        self.event_numbers.leap(self.events.kept().end, first);
     }
 
     /// Gives a restored backup another certificate authority, under which every name is free again.
     pub fn replace_authority(&mut self, authority: Secret) {
         self.access.authority = Some(authority);
         self.access.enrolled.clear();
-        self.added.volumes.former_marks.extend(self.added.volumes.mark.take());
+        self.access.unerased.clear();
+    }
+
+    /// The index of the last entry up to which the log must not be kept.
+    pub fn erased_at(&self) -> u64 {
+        self.erased_at
     }
 
     /// Tasks by state.
@@ -199,7 +196,7 @@ impl Ledger {
         self.profiled.get(command).into_iter().flatten().map(|id| &*self.jobs[id])
     }
 
-    /// The jobs that have queued tasks.
+    /// The jobs that have queued tasks, and are below their `max_running`.
     pub fn waiting(&self) -> &OrdSet<JobId> {
         &self.waiting
     }
@@ -242,14 +239,14 @@ impl Ledger {
 
     /// The sequence numbers of the events that are kept, with a gap for each restore.
     pub fn kept_events(&self) -> Range<u64> {
-        let (kept, numbers) = (self.events.kept(), &self.added.event_numbers);
+        let (kept, numbers) = (self.events.kept(), &self.event_numbers);
         numbers.sequence(kept.start - 1) + 1..numbers.sequence(kept.end - 1) + 1
     }
 
     /// Whether an event of this history had the number `sequence`, or that is 0.
     pub fn has_had_event(&self, sequence: u64) -> bool {
-        let position = self.added.event_numbers.position(sequence);
-        position < self.events.kept().end && self.added.event_numbers.sequence(position) == sequence
+        let position = self.event_numbers.position(sequence);
+        position < self.events.kept().end && self.event_numbers.sequence(position) == sequence
     }
 
     /// The kept events from sequence number `first` on that are `wanted`, oldest first.
@@ -269,7 +266,7 @@ impl Ledger {
         first: u64,
         wanted: impl Fn(&EventRef) -> bool + Copy,
     ) -> impl DoubleEndedIterator<Item = Event> {
-        let numbers = &self.added.event_numbers;
+        let numbers = &self.event_numbers;
         let wanted = move |event: &EventRef| {
             wanted(&EventRef { sequence: numbers.sequence(event.sequence), ..*event })
         };

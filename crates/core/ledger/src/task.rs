@@ -32,7 +32,7 @@ pub struct Task {
     pub charge: Resources,
     /// What the servers want of it.
     pub intent: Intent,
-    /// Whether a replacement was granted so that it can leave its host.
+    /// Whether a replacement was granted so that it can leave its host. Of a standby, whether it is recalled.
     pub leaving: bool,
     /// The task that was granted to follow it. That one may have been ended since.
     pub successor: Option<TaskRef>,
@@ -60,6 +60,15 @@ pub struct Task {
     pub measurement_age_ms: u32,
     /// Present until its version has passed its load test. It gets no traffic meanwhile.
     pub trial: Option<Trial>,
+    /// The services whose breaches its grant allowed for.
+    #[serde(default)]
+    pub despite: Box<[JobId]>,
+    /// Its latest launch, and the microseconds of CPU time for which its team has been charged.
+    #[serde(default)]
+    pub cpu_counted: (u32, u64),
+    /// The id of its run, if it is a batch task.
+    #[serde(default)]
+    pub run: u32,
 }
 
 /// A replica's part in its version's load test.
@@ -136,6 +145,7 @@ impl Task {
     pub fn trouble(&self) -> Option<&str> {
         match &self.phase {
             Some(Phase::Backoff { reason } | Phase::Declined { reason }) => Some(reason),
+            Some(Phase::Starting) => Some("its process has gone, and its host is starting another"),
             Some(Phase::Running { trouble, .. }) => trouble.as_deref().or(match self.trial {
                 Some(Trial::Driven(_) | Trial::Done(_)) => Some("it is in its load test"),
                 Some(Trial::Waiting) => Some("it waits for its version's load test"),

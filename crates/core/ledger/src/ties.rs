@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, JobName};
+use tailbound_model::{JobId, JobRef};
 use tailbound_wire::Reliance;
 
 use crate::{Job, Ledger, Steady};
@@ -38,7 +38,8 @@ impl Ledger {
         let mut found = Vec::<(&Job, usize)>::new();
         let (mut caller, mut visited) = (Some((job, 0)), 0);
         while let Some((from, depth)) = caller.filter(|(_, depth)| *depth < MAX_DEPTH) {
-            let declared = from.spec().depends_on.iter().map(|name| self.job_named(name.as_str()));
+            let declared = from.spec().depends_on.iter().chain(&from.spec().template.calling.calls);
+            let declared = declared.map(|name| self.job_named(from.name().resolve(name).as_str()));
             let seen = from.ties.iter().flat_map(|ties| ties.calls.keys()).map(|id| self.job(*id));
             for to in declared.chain(seen).flatten() {
                 let is_new = to.id != job.id && found.iter().all(|(known, _)| known.id != to.id);
@@ -52,9 +53,11 @@ impl Ledger {
     }
 
     /// The names in the `depends_on` of `job` that are no running service.
-    pub fn absent_dependencies<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a JobName> {
+    pub fn absent_dependencies<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a JobRef> {
         let declared = job.spec().depends_on.iter();
-        declared.filter(|name| !self.job_named(name.as_str()).is_some_and(Job::serves))
+        declared.filter(|name| {
+            !self.job_named(job.name().resolve(name).as_str()).is_some_and(Job::serves)
+        })
     }
 
     pub(crate) fn tie(&mut self, id: JobId, ties: &Ties) {

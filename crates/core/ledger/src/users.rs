@@ -4,40 +4,40 @@
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobName, TaskId};
+use tailbound_model::{JobKey, TaskId};
 use tailbound_wire::UserNumber;
 
 use crate::Ledger;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Users {
-    holders: OrdMap<UserNumber, JobName>,
+    holders: OrdMap<UserNumber, JobKey>,
     /// The names whose own user was taken, with the one that their tasks have from this one on.
-    displaced: OrdMap<JobName, (UserNumber, TaskId)>,
+    displaced: OrdMap<JobKey, (UserNumber, TaskId)>,
 }
 
 impl Ledger {
     /// The user of a task, unless it is the usual one of its job's name.
-    pub(crate) fn unusual_user(&self, name: &JobName, task: TaskId) -> Option<UserNumber> {
-        let displaced = self.added.users.displaced.get(name).filter(|(_, from)| task >= *from);
+    pub(crate) fn unusual_user(&self, name: &JobKey, task: TaskId) -> Option<UserNumber> {
+        let displaced = self.users.displaced.get(name).filter(|(_, from)| task >= *from);
         displaced.map(|(user, _)| *user).or_else(|| Some(UserNumber(self.first_ids.get(name)?.0)))
     }
 
-    fn user_of(&self, name: &JobName) -> UserNumber {
+    fn user_of(&self, name: &JobKey) -> UserNumber {
         let unusual = self.unusual_user(name, TaskId(u64::MAX));
         unusual.unwrap_or_else(|| UserNumber::usual(name.as_str()))
     }
 
     /// Whether files that outlast the job belong to its user.
-    fn owns_files(&self, name: &JobName) -> bool {
+    fn owns_files(&self, name: &JobKey) -> bool {
         self.volumes.of(name, None).next().is_some()
     }
 
     /// Gives `name` a user that no other has. One that owns volumes keeps the user that it has.
-    pub(crate) fn hold_user(&mut self, name: &JobName) {
-        let (own, holders) = (self.user_of(name), &self.added.users.holders);
+    pub(crate) fn hold_user(&mut self, name: &JobKey) {
+        let (own, holders) = (self.user_of(name), &self.users.holders);
         let Some(holder) = holders.get(&own) else {
-            self.added.users.holders.insert(own, name.clone());
+            self.users.holders.insert(own, name.clone());
             return;
         };
         if holder == name || self.owns_files(name) {
@@ -45,23 +45,16 @@ impl Ledger {
         }
         let mut others = (1u64..).map(|attempt| UserNumber::usual(&format!("{name}/{attempt}")));
         let free = others.find(|user| !holders.contains_key(user)).expect("most are free");
-        self.added.users.holders.insert(free, name.clone());
-        self.added.users.displaced.insert(name.clone(), (free, TaskId(self.last_task + 1)));
+        self.users.holders.insert(free, name.clone());
+        self.users.displaced.insert(name.clone(), (free, TaskId(self.last_task + 1)));
     }
 
     /// Frees the user of a job that the ledger no longer has.
-    pub(crate) fn release_user(&mut self, name: &JobName) {
+    pub(crate) fn release_user(&mut self, name: &JobKey) {
         let own = self.user_of(name);
-        if !self.owns_files(name) && self.added.users.holders.get(&own) == Some(name) {
-            self.added.users.holders.remove(&own);
-            self.added.users.displaced.remove(name);
+        if !self.owns_files(name) && self.users.holders.get(&own) == Some(name) {
+            self.users.holders.remove(&own);
+            self.users.displaced.remove(name);
         }
-    }
-
-    /// Where format 2 let two names share a user, the one with volumes keeps it.
-    pub(crate) fn hold_users_of_format_2(&mut self) {
-        let owners = self.volumes_from(None).map(|volume| volume.key().0.job);
-        let names = owners.chain(self.jobs.values().map(|job| job.name().clone()));
-        Vec::from_iter(names).iter().for_each(|name| self.hold_user(name));
     }
 }

@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::Template;
+use tailbound_model::{DEFAULT_TEAM, Template};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 /// Of a longer command, this many words are kept from each end, where its program and its
@@ -66,10 +66,17 @@ fn shared(mut ours: &[u32], mut theirs: &[u32]) -> usize {
 }
 
 impl Words {
-    /// The words of what `template` runs. Secrets are left out.
-    pub fn of(template: &Template) -> Self {
+    /// The words of what `job` runs. Secrets are left out. No two teams have a word in common, so
+    /// none learns from another's runs, or can mislead it.
+    pub fn of(job: &crate::Job) -> Self {
+        let team = job.name().team();
+        let seed = if team == DEFAULT_TEAM { 0 } else { xxh3_64_with_seed(team.as_bytes(), 0) };
+        Self::seeded(&job.spec().template, seed)
+    }
+
+    pub(crate) fn seeded(template: &Template, seed: u64) -> Self {
         let env = template.env.iter().flat_map(|(name, value)| [name, value]);
-        let (mut id, mut outline, mut last_word) = (Xxh3::new(), 0, 0);
+        let (mut id, mut outline, mut last_word) = (Xxh3::with_seed(seed), seed, seed);
         let (mut words, mut numbers, mut amount) = (Vec::new(), Vec::new(), 1.0);
         for text in template.image.iter().chain(&template.command).chain(env) {
             id.update(text.as_bytes());
@@ -80,7 +87,7 @@ impl Words {
                 // Of `bzip2` and `part17` the letters are a word, and the whole is a number.
                 let letters = token.split(|c: char| c.is_ascii_digit()).next().unwrap_or_default();
                 if !(letters.is_empty() || has_digit && is_hex) {
-                    last_word = xxh3_64_with_seed(letters.as_bytes(), 0);
+                    last_word = xxh3_64_with_seed(letters.as_bytes(), seed);
                     outline = xxh3_64_with_seed(letters.as_bytes(), outline);
                     words.push(last_word as u32);
                 }
@@ -101,7 +108,8 @@ impl Words {
         self.id
     }
 
-    pub(crate) fn outline(&self) -> u32 {
+    /// The same for commands that differ only in their numbers.
+    pub fn outline(&self) -> u32 {
         self.outline
     }
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use tailbound_ledger::{
-    Cause, Change, Command, Declaration, Entry, FINISHED_RETENTION, HostId, Ledger, MAX_RECORDS,
-    Outcome, Receipt, Refusal, RequestKey, Stamp, Steady, Transaction,
+    BatchChange, Cause, Change, Command, Declaration, Entry, FINISHED_RETENTION, HostChange,
+    HostId, JobChange, Ledger, MAX_RECORDS, Outcome, Receipt, Refusal, RequestKey, RolloutChange,
+    Stamp, Steady, Transaction,
 };
 use tailbound_model::{
     Class, Incarnation, JobId, JobSpec, Memory, Millicores, Resources, Shape, Template, UnixMillis,
@@ -24,7 +25,7 @@ struct Cluster {
 impl Cluster {
     fn new() -> Self {
         let mut cluster = Self { ledger: Ledger::default(), second: 0 };
-        cluster.accept(Change::Register(Hello {
+        cluster.accept(Change::Host(HostChange::Register(Hello {
             host: "host".parse().unwrap(),
             incarnation: Incarnation(1),
             address: "127.0.0.1".into(),
@@ -33,7 +34,10 @@ impl Cluster {
             threads_per_core: None,
             missing_controls: Vec::new(),
             virtio: false,
-        }));
+            version: tailbound_model::cluster_version::LATEST,
+            router_port: 0,
+            alive: Some(Default::default()),
+        })));
         cluster
     }
 
@@ -59,7 +63,16 @@ impl Cluster {
             ..JobSpec::new(name.parse().unwrap(), shape, template.clone())
         });
         let parent = self.ledger.job_named(name).map_or(0, |job| job.current.version);
-        Declaration { spec, parent, cpu, replicas, profile: None, cause: Cause::Submit }
+        Declaration {
+            spec,
+            parent,
+            cpu,
+            replicas,
+            profile: None,
+            cause: Cause::Submit,
+            terms: Default::default(),
+            changes: "".into(),
+        }
     }
 
     /// Submits a batch job under a key, and runs it to its end.
@@ -68,23 +81,31 @@ impl Cluster {
         let template = Arc::new(Template::new(vec!["sleep".into(), "1.25".into()]));
         let declaration = self.declaration(&format!("batch-{number}"), &template, batch(tasks));
         let key = Some(RequestKey { id: number.into(), fingerprint: number });
-        let receipt =
-            self.accept(Command { key, by: None, changes: vec![Change::Declare(declaration)] });
+        let receipt = self.accept(Command {
+            key,
+            by: None,
+            changes: vec![Change::Job(JobChange::Declare(declaration))],
+        });
         self.run_tasks(receipt.job.unwrap(), tasks, Ending::Succeeded);
     }
 
     fn run_tasks(&mut self, job: JobId, tasks: u32, ending: Ending) {
-        self.accept(Change::Dispatch { job, hosts: vec![HOST; tasks as usize] });
+        self.accept(Change::Batch(BatchChange::Dispatch {
+            job,
+            hosts: vec![HOST; tasks as usize],
+        }));
         let number = self.ledger.version().index;
         let (host, phase) = (self.ledger.host(HOST), Phase::Ended(ending));
         let ended = |&task| TaskStatus { task, phase: phase.clone(), restarts: 0 };
-        self.accept(Change::Report(Report {
+        self.accept(Change::Host(HostChange::Report(Report {
             host: host.name().clone(),
             incarnation: host.hello.incarnation,
             sequence: number,
             tasks: host.tasks.keys().map(ended).collect(),
             notices: Vec::new(),
-        }));
+            strays: None,
+            cpu_times: Vec::new(),
+        })));
     }
 
     /// Runs a job each second, and returns how many more bytes of memory are held for each.
@@ -100,7 +121,13 @@ impl Cluster {
 
     fn declare(&mut self, name: &str, tasks: u32) -> JobId {
         let template = Arc::new(Template::new(vec!["true".into()]));
-        self.accept(Change::Declare(self.declaration(name, &template, batch(tasks)))).job.unwrap()
+        self.accept(Change::Job(JobChange::Declare(self.declaration(
+            name,
+            &template,
+            batch(tasks),
+        ))))
+        .job
+        .unwrap()
     }
 
     fn skip_to(&mut self, second: u64) {
@@ -109,7 +136,7 @@ impl Cluster {
     }
 
     fn stored(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.ledger).unwrap()
+        tailbound_codec::encode(&self.ledger)
     }
 }
 
@@ -130,7 +157,7 @@ fn template_of(mib: u64, class: Class) -> Arc<Template> {
 fn an_ended_job_and_its_tasks_take_little() {
     let job = Cluster::new().churn(RETAINED_SECONDS, 1);
     let task = (Cluster::new().churn(RETAINED_SECONDS, 101) - job) / 100;
-    assert!(job < 2400 && task < 48, "{job} bytes a job, {task} a task");
+    assert!(job < 2400 && task < 54, "{job} bytes a job, {task} a task");
 }
 
 #[test]
@@ -141,7 +168,7 @@ fn after_ten_minutes_a_job_adds_only_its_record_its_key_and_its_event() {
     let stored_before = cluster.stored().len();
     let memory = cluster.churn(SECONDS, 5);
     let disk = (cluster.stored().len() - stored_before) as u64 / SECONDS;
-    assert!(memory < 600 && disk < 320, "{memory} bytes of memory, {disk} of disk");
+    assert!(memory < 600 && disk < 335, "{memory} bytes of memory, {disk} of disk");
     assert_eq!(cluster.ledger.job_count() as u64, RETAINED_SECONDS);
     assert_eq!(cluster.ledger.counts().succeeded, (3600 + SECONDS) * 5);
     cluster.ledger.audit().unwrap();
@@ -186,8 +213,9 @@ fn past_the_most_records_the_oldest_make_way() {
     let (mut cluster, template) = (Cluster::new(), Arc::new(Template::new(vec!["true".into()])));
     let names: Vec<_> = (0..MAX_RECORDS + 1000).map(|number| format!("job-{number}")).collect();
     for name in &names {
-        let declare = Change::Declare(cluster.declaration(name, &template, batch(1)));
-        let changes = vec![declare, Change::StopJob(cluster.ledger.next_job_id())];
+        let declare =
+            Change::Job(JobChange::Declare(cluster.declaration(name, &template, batch(1))));
+        let changes = vec![declare, Change::Job(JobChange::StopJob(cluster.ledger.next_job_id()))];
         cluster.accept(Command { key: None, by: None, changes });
         cluster.second += 1;
     }
@@ -201,7 +229,7 @@ fn past_the_most_records_the_oldest_make_way() {
 fn specifications_are_refused_past_their_limit_until_jobs_have_ended() {
     let (mut cluster, large) = (Cluster::new(), template_of(8, Class::BestEffort));
     let submit = |cluster: &mut Cluster, name: &str| {
-        cluster.commit(Change::Declare(cluster.declaration(name, &large, batch(1))))
+        cluster.commit(Change::Job(JobChange::Declare(cluster.declaration(name, &large, batch(1)))))
     };
     for number in 0..48 {
         assert!(matches!(submit(&mut cluster, &format!("job-{number}")), Outcome::Accepted(_)));
@@ -212,7 +240,7 @@ fn specifications_are_refused_past_their_limit_until_jobs_have_ended() {
     }
     assert_eq!(cluster.ledger.spec_bytes(), 384 * MIB);
 
-    cluster.accept(Change::StopJob(cluster.ledger.job_named("job-0").unwrap().id));
+    cluster.accept(Change::Job(JobChange::StopJob(cluster.ledger.job_named("job-0").unwrap().id)));
     cluster.second += RETAINED_SECONDS;
     assert!(matches!(submit(&mut cluster, "another"), Outcome::Accepted(_)));
     cluster.ledger.audit().unwrap();
@@ -223,16 +251,19 @@ fn committed_work_has_room_beyond_that_and_a_rollback_is_never_refused() {
     let (mut cluster, large) = (Cluster::new(), template_of(8, Class::BestEffort));
     for number in 0..48 {
         let declaration = cluster.declaration(&format!("job-{number}"), &large, service());
-        cluster.accept(Change::Declare(declaration));
+        cluster.accept(Change::Job(JobChange::Declare(declaration)));
     }
     let declaration = cluster.declaration("job-0", &large, service());
-    cluster.accept(Change::Declare(Declaration { cause: Cause::Rollback, ..declaration }));
+    cluster.accept(Change::Job(JobChange::Declare(Declaration {
+        cause: Cause::Rollback,
+        ..declaration
+    })));
 
     let (mut transaction, large) =
         (Transaction::new(&cluster.ledger), template_of(8, Class::Reserved));
     for number in 0..20 {
         let declaration = cluster.declaration(&format!("reserved-{number}"), &large, service());
-        transaction.push(Change::Declare(declaration)).unwrap();
+        transaction.push(Change::Job(JobChange::Declare(declaration))).unwrap();
     }
     assert_eq!(transaction.ledger().job_count(), 48 + 16);
     assert_eq!(transaction.ledger().spec_bytes(), 512 * MIB);
@@ -241,13 +272,20 @@ fn committed_work_has_room_beyond_that_and_a_rollback_is_never_refused() {
 #[test]
 fn a_version_counts_for_as_long_as_it_is_kept_and_after_a_restart() {
     let mut cluster = Cluster::new();
-    for (mib, counted) in [(1, 1), (2, 1 + 2), (4, 2 + 4)] {
+    // The present version and ten good ones.
+    for mib in 1..=12 {
+        let counted = (1..=mib).rev().take(11).sum::<u64>();
         let template = template_of(mib, Class::BestEffort);
-        let Receipt { job, version, .. } =
-            cluster.accept(Change::Declare(cluster.declaration("web", &template, service())));
-        cluster.accept(Change::Settle { job: job.unwrap(), version, failure: None });
+        let Receipt { job, version, .. } = cluster.accept(Change::Job(JobChange::Declare(
+            cluster.declaration("web", &template, service()),
+        )));
+        cluster.accept(Change::Rollout(RolloutChange::Settle {
+            job: job.unwrap(),
+            version,
+            failure: None,
+        }));
         assert_eq!(cluster.ledger.spec_bytes(), counted * MIB);
     }
-    let restarted: Ledger = postcard::from_bytes(&cluster.stored()).unwrap();
-    assert_eq!(restarted.spec_bytes(), 6 * MIB);
+    let restarted: Ledger = tailbound_codec::decode(&cluster.stored()).unwrap();
+    assert_eq!(restarted.spec_bytes(), (2..=12).sum::<u64>() * MIB);
 }

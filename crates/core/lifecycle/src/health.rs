@@ -121,11 +121,11 @@ impl Health {
     /// `ready` carries an adopted task's readiness over, so that an agent restart withdraws nothing.
     pub fn new(template: &Template, started: Mono, ready: bool) -> Self {
         let presumed = template.ready.is_none() && template.class == Class::Guaranteed && !ready;
-        let readiness = template.ready.clone().or(presumed.then(port_check));
+        let readiness = template.ready.as_deref().cloned().or(presumed.then(port_check));
         let ready = ready || readiness.is_none();
         Self {
             readiness: readiness.map(Schedule::new),
-            liveness: template.live.clone().map(Schedule::new),
+            liveness: template.live.as_deref().cloned().map(Schedule::new),
             presumed_ready_at: presumed.then_some(started + SILENT_GRACE),
             grace_ends: started + START_UP_GRACE.max(template.warmup),
             excused: false,
@@ -225,7 +225,7 @@ mod tests {
     #[test]
     fn a_ready_task_is_unconfirmed_from_its_first_unanswered_probe_until_one_passes() {
         let check = Check { interval: Duration::from_secs(30), failures: 3, ..port_check() };
-        let template = Template { ready: Some(check), ..Template::new(Vec::new()) };
+        let template = Template { ready: Some(check.into()), ..Template::new(Vec::new()) };
         let mut health = Health::new(&template, Mono(0), false);
         let at = |second| Mono(0) + Duration::from_secs(second);
         let mut probe = |second, reply| {

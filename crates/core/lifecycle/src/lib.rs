@@ -4,12 +4,14 @@
 //! Feed it with the `handle_*` methods, then call [`Lifecycle::advance`].
 
 mod address;
+mod copies;
 mod exiting;
 mod health;
 mod limits;
 mod load_limit;
 mod load_search;
 mod room;
+mod standby;
 mod task;
 #[cfg(test)]
 mod tests;
@@ -19,13 +21,16 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{Check, Class, JobId, Memory, Mono, TaskId, Version};
-use tailbound_wire::{Assignment, Desired, Ending, TaskAssignment, TaskStatus, VolumeId};
+use tailbound_wire::{
+    Alive, Assignment, Desired, Ending, Strays, TaskAssignment, TaskStatus, VolumeId,
+};
 
+pub use crate::copies::{CopyCheck, check_copy};
 pub use health::{Answer, Purpose, Reply};
 pub use limits::Reached;
 pub use load_search::{LoadSearch, Step, StepOutcome};
 use task::Task;
-pub use weight::{Company, Overrun};
+pub use weight::{Company, Overrun, job_weights};
 
 /// Launches in flight, for committed and for best-effort work each. A launch takes a few
 /// milliseconds, so this paces a burst at the speed of the host, and frozen best-effort launches
@@ -47,6 +52,26 @@ pub struct Memo {
     /// The latest SIGTERM to its present launch. Set after the signal: an agent that dies in between
     /// leaves the next to repeat it, which is better than never sending it.
     pub asked: Option<Asked>,
+}
+
+impl Memo {
+    /// Whether the next agent needs it, if it has `stored`. That one learns again by itself that a batch
+    /// task is ready, has been given its room, or has exited with 0.
+    pub fn adds_to(&self, stored: &Self) -> bool {
+        let essence = |memo: &Self| Self {
+            assignment: TaskAssignment {
+                desired: Desired::Run,
+                share: stored.assignment.share,
+                ..memo.assignment.clone()
+            },
+            ready: false,
+            verdict: memo.verdict.clone().filter(|verdict| *verdict != Ending::Succeeded),
+            ..*memo
+        };
+        let template = &self.assignment.template;
+        let has_checks = template.ready.is_some() || template.live.is_some();
+        !self.assignment.batch || has_checks || essence(self) != essence(stored)
+    }
 }
 
 /// A request to stop. The job's `stop_timeout` runs from it.
@@ -112,8 +137,11 @@ impl fmt::Display for Exit {
 pub enum Action {
     /// Store the memo.
     Remember(Box<Memo>),
-    /// Start its `attempt`th process; answer with `handle_running` or `handle_exit`.
+    /// Start its `attempt`th process; answer with `handle_running` or `handle_exit`. If it
+    /// [lacks room](Lifecycle::lacks_room), hold the process before its command, and answer with `handle_held`.
     Launch { attempt: u32 },
+    /// Let that held process run its command; answer as for a launch.
+    Release { attempt: u32 },
     /// Run `check` once against that `attempt`, for this `purpose`; answer with `handle_answer`.
     Probe { attempt: u32, purpose: Purpose, check: Check },
     /// Ask its `main` process to stop, or with that gone, every process that it has left behind; answer
@@ -139,6 +167,10 @@ pub trait Conditions {
     fn ports(&self, task: TaskId) -> Vec<u16>;
     /// How many ports are left to give, up to `most`.
     fn free_ports(&self, most: usize) -> usize;
+    /// What ended tasks have left in file systems that are kept in memory.
+    fn left_in_memory(&self) -> Memory {
+        Memory(0)
+    }
     /// Whether the task has sent spans.
     fn has_spans(&self, task: TaskId) -> bool;
     /// Whether best-effort work is being held back.
@@ -157,6 +189,10 @@ pub struct Lifecycle {
     /// Why the host can take no new task, if it cannot.
     obstacle: Option<String>,
     shutting_down: bool,
+    /// Whether every task is yet to be reported again.
+    owes_roll_call: bool,
+    /// How many strays the servers have been told of since the last roll call.
+    strays_told: Option<u32>,
 }
 
 impl Lifecycle {
@@ -169,6 +205,8 @@ impl Lifecycle {
             tasks: BTreeMap::new(),
             obstacle: None,
             shutting_down: false,
+            owes_roll_call: false,
+            strays_told: None,
         }
     }
 
@@ -184,6 +222,11 @@ impl Lifecycle {
         Some(self.assignment.as_ref()?.version).filter(|_| !self.tasks.values().any(pending))
     }
 
+    /// Whether the servers want all best-effort work frozen.
+    pub fn freezes_batch(&self) -> bool {
+        self.assignment.as_ref().is_some_and(|it| it.freeze_batch)
+    }
+
     /// The tasks whose latest launch has not been seen to end, each with its attempt.
     pub fn launched(&self) -> impl Iterator<Item = (TaskId, u32)> {
         let launched = self.tasks.iter().filter(|(_, task)| task.awaits_exit());
@@ -195,14 +238,12 @@ impl Lifecycle {
         if self.assignment.as_ref().is_some_and(|held| held.version > assignment.version) {
             return;
         }
-        let held_epoch = self.assignment.as_ref().map(|held| held.version.epoch);
-        for (id, task) in &mut self.tasks {
-            task.assign(assignment.tasks.get(id));
-            // Servers that were restored from a backup have lost what they confirmed after it.
-            if held_epoch != Some(assignment.version.epoch) {
-                task.report_again();
-            }
+        // Servers that were restored from a backup have lost what they confirmed after it.
+        let call = |it: &Assignment| (it.version.epoch, it.roll_call);
+        if self.assignment.as_ref().is_some_and(|held| call(held) != call(&assignment)) {
+            (self.owes_roll_call, self.strays_told) = (true, None);
         }
+        self.tasks.iter_mut().for_each(|(id, task)| task.assign(assignment.tasks.get(id)));
         self.assignment = Some(assignment);
     }
 
@@ -211,6 +252,18 @@ impl Lifecycle {
         let drain_delay = self.drain_delay;
         if let Some(task) = self.launch(id, attempt) {
             task.handle_running(now, process, drain_delay);
+        }
+    }
+
+    /// Whether the task is a standby whose turn has not come.
+    pub fn lacks_room(&self, id: TaskId) -> bool {
+        self.tasks.get(&id).is_some_and(|task| task.lacks_room)
+    }
+
+    /// The launch's process waits for [`Action::Release`].
+    pub fn handle_held(&mut self, now: Mono, id: TaskId, attempt: u32) {
+        if let Some(task) = self.launch(id, attempt) {
+            task.handle_held(now);
         }
     }
 
@@ -313,9 +366,17 @@ impl Lifecycle {
         unknown.filter_map(|task| Some(task.memo.assignment.volume.as_ref()?.id.clone())).collect()
     }
 
-    /// Whether any task that the servers do not know of still has a process.
-    pub fn has_unlisted(&self) -> bool {
-        self.tasks.values().any(|task| !task.listed && task.has_processes())
+    /// How many tasks that the servers do not know of still have a process, unless they have been told.
+    pub fn take_strays(&mut self) -> Option<Strays> {
+        let under = self.assignment.as_ref()?.version;
+        let strays = self.tasks.values().filter(|task| !task.listed && task.has_processes());
+        let count = strays.count() as u32;
+        (self.strays_told.replace(count) != Some(count)).then_some(Strays { under, count })
+    }
+
+    /// The replicas whose main processes live, for a hello.
+    pub fn alive(&self) -> BTreeMap<TaskId, Alive> {
+        self.tasks.iter().filter_map(|(id, task)| Some((*id, task.alive()?))).collect()
     }
 
     /// Whether nothing can become due before the next input.
@@ -335,14 +396,19 @@ impl Lifecycle {
                 }
             }
             for task in self.tasks.values_mut() {
-                if !task.listed || task.memo.assignment.desired == Desired::Stop {
+                let desired = task.memo.assignment.desired;
+                let goes_back = desired == Desired::Recalled && task.lacks_room;
+                if !task.listed || desired == Desired::Stop || goes_back {
                     task.end(now, Ending::Stopped, self.drain_delay);
                 }
             }
         }
-        let launches = if self.shutting_down {
+        if std::mem::take(&mut self.owes_roll_call) {
+            self.tasks.values_mut().for_each(Task::report_again);
+        }
+        let mut launches = if self.shutting_down {
             self.tasks.values_mut().for_each(|task| task.shut_down(now, self.drain_delay));
-            Vec::new()
+            BTreeMap::new()
         } else {
             self.choose_launches(now, host)
         };
@@ -350,8 +416,7 @@ impl Lifecycle {
         let (mut actions, lingering) = (Vec::new(), self.lingering());
         self.tasks.retain(|id, task| {
             let mut due = task.advance(now, host);
-            let attempt = task.memo.attempt;
-            due.extend(launches.contains(id).then_some(Action::Launch { attempt }));
+            due.extend(launches.remove(id));
             let forget = informed && !task.listed && task.has_ended();
             let volume = task.memo.assignment.volume.as_ref();
             if forget {
@@ -363,8 +428,11 @@ impl Lifecycle {
             actions.extend(due.into_iter().map(|action| (*id, action)));
             !forget
         });
-        // Committed work has the first pick of the ports.
-        actions.sort_by_key(|(id, _)| self.tasks.get(id).map(|task| !task.class().is_committed()));
+        // A release is quick, and a CPU waits for it. Committed work has the first pick of the ports.
+        actions.sort_by_key(|(id, action)| {
+            let is_best_effort = self.tasks.get(id).map(|task| !task.class().is_committed());
+            (!matches!(action, Action::Release { .. }), is_best_effort)
+        });
         actions
     }
 
@@ -372,32 +440,44 @@ impl Lifecycle {
         self.tasks.get_mut(&id).filter(|task| task.memo.attempt == attempt)
     }
 
-    fn choose_launches(&mut self, now: Mono, host: &impl Conditions) -> Vec<TaskId> {
+    fn choose_launches(&mut self, now: Mono, host: &impl Conditions) -> BTreeMap<TaskId, Action> {
+        standby::pass_room_on(&mut self.tasks);
+        let next_in_line = standby::next_in_line(&self.tasks);
         let rivalled = self.rivalled(now);
         self.tasks.iter_mut().for_each(|(id, task)| task.rivalled = rivalled.contains(id));
         let waiting = room::make_room(&mut self.tasks, self.memory, now, host);
         self.tasks.iter_mut().for_each(|(id, task)| task.wait_for(now, waiting.get(id).copied()));
-        let mut chosen = Vec::new();
+        let crowded_out = room::crowded_out(&self.tasks, self.memory, now, host);
+        let mut chosen = BTreeMap::new();
+        for (id, task) in self.tasks.iter_mut().filter(|(_, task)| task.is_held) {
+            if let Some(obstacle) = self.obstacle.as_ref().or(crowded_out.get(id)) {
+                task.end(now, Ending::Evicted(obstacle.clone()), Duration::ZERO);
+            } else if waiting.is_empty() && task.release() {
+                chosen.insert(*id, Action::Release { attempt: task.memo.attempt });
+            }
+        }
         for committed in [true, false] {
             let in_lane = |task: &Task| task.class().is_committed() == committed;
             let busy = self.tasks.values().filter(|task| in_lane(task) && task.holds_slot(now));
             let mut free = MAX_LAUNCHES.saturating_sub(busy.count());
             for (id, task) in &mut self.tasks {
-                if free == 0 || !in_lane(task) || !task.is_due(now) || task.rivalled {
+                let must_wait = task.rivalled || task.lacks_room && !next_in_line.contains(id);
+                if free == 0 || !in_lane(task) || !task.is_due(now) || must_wait {
                     continue;
                 }
                 // A restart is no new load on the host, so only first launches are questioned.
                 if task.memo.attempt == 0 {
-                    if let Some(obstacle) = self.obstacle.clone() {
+                    if let Some(obstacle) = self.obstacle.as_ref().or(crowded_out.get(id)).cloned()
+                    {
                         task.turn_away(now, obstacle);
                         continue;
                     }
                     let guaranteed = task.class() == Class::Guaranteed;
                     // The trouble that a job has or causes must not keep it from being mended.
-                    let TaskAssignment { job: own, callers, .. } = &task.memo.assignment;
+                    let TaskAssignment { job: own, despite, .. } = &task.memo.assignment;
                     let is_ill = || host.objection(&|job| job == *own).is_some();
                     let is_excused = !guaranteed || task.is_heir || is_ill();
-                    let minds = |job| !is_excused && !callers.contains(&job);
+                    let minds = |job| !is_excused && !despite.contains(&job);
                     if let Some(objection) = guaranteed.then(|| host.objection(&minds)).flatten() {
                         task.decline(objection);
                         continue;
@@ -410,7 +490,7 @@ impl Lifecycle {
                     continue;
                 }
                 task.begin_launch(now);
-                chosen.push(*id);
+                chosen.insert(*id, Action::Launch { attempt: task.memo.attempt });
                 free -= 1;
             }
         }

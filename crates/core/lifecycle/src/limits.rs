@@ -1,12 +1,15 @@
 //! What a task's limits have done to it, in words for users.
 
 use tailbound_model::{Template, counted, grouped};
+use tailbound_wire::Ending;
 
 /// The kernel's counts for one launch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Reached {
     /// Processes that were killed for want of memory.
     pub killed: u64,
+    /// Whether they were killed for the host's lack, with the task within its own limit.
+    pub host_ran_out: bool,
     /// Processes and threads that could not start.
     pub refused: u64,
 }
@@ -14,6 +17,9 @@ pub struct Reached {
 impl Reached {
     /// Takes newer counts, but only as they double: each change is an entry in the log.
     pub(crate) fn update(&mut self, newer: Self) {
+        if newer.killed > 0 {
+            self.host_ran_out = newer.host_ran_out;
+        }
         for (held, newer) in [(&mut self.killed, newer.killed), (&mut self.refused, newer.refused)]
         {
             if newer >= held.saturating_mul(2) {
@@ -24,12 +30,8 @@ impl Reached {
 
     /// What a task that lives on, or ended in another way, has met with.
     pub(crate) fn describe(self, template: &Template) -> impl Iterator<Item = String> {
-        let killed = (self.killed > 0).then(|| {
-            let (workers, limit) = (counted(self.killed, "worker"), template.memory);
-            format!(
-                "out of memory: {workers} or more killed at its limit of {limit}; raise `memory`"
-            )
-        });
+        let workers = || format!("{} or more killed", counted(self.killed, "worker"));
+        let killed = (self.killed > 0).then(|| self.out_of_memory(&workers(), template));
         let refused = (self.refused > 0).then(|| {
             let limit = grouped(template.max_processes.into());
             let shared = match template.class.is_committed() {
@@ -40,9 +42,19 @@ impl Reached {
         });
         killed.into_iter().chain(refused)
     }
-}
 
-/// Why a task ended that was killed for want of memory.
-pub(crate) fn out_of_memory(template: &Template) -> String {
-    format!("out of memory: killed at its limit of {}; raise `memory`", template.memory)
+    /// Says whose lack of memory got the task, or part of it, `killed`.
+    pub(crate) fn out_of_memory(self, killed: &str, template: &Template) -> String {
+        let limit = template.memory;
+        match self.host_ran_out {
+            true => format!("its host ran out of memory: {killed} within its own limit of {limit}"),
+            false => format!("out of memory: {killed} at its limit of {limit}; raise `memory`"),
+        }
+    }
+
+    /// The end of a batch task that lost a process for want of memory. The host's lack costs no retry.
+    pub(crate) fn verdict(self, template: &Template) -> Ending {
+        let verdict = if self.host_ran_out { Ending::Evicted } else { Ending::Failed };
+        verdict(self.out_of_memory("killed", template))
+    }
 }

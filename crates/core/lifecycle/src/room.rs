@@ -11,6 +11,9 @@ use crate::{Conditions, task::Task};
 /// rollout gives a replica twice this to become ready.
 const SAVING_TIME: Duration = Duration::from_secs(30);
 
+/// A host keeps a tenth of its memory back by default, and leftovers may take half of that.
+const TOLERATED_PART: u64 = 18;
+
 const MEMORY: &str = "it waits for tasks that are stopping to give up their memory";
 const PORTS: &str = "it waits for best-effort tasks to give up their ports";
 
@@ -33,7 +36,7 @@ pub fn make_room(
     let portless = Vec::from_iter(due.iter().copied().filter(|id| host.ports(*id).is_empty()));
     let wanted = portless.iter().map(|id| tasks[id].chosen_ports()).sum();
     let (free_ports, mut asked_ports) = (host.free_ports(wanted), 0);
-    let launched = tasks.values().filter(|task| task.memo.attempt > 0 && !task.has_ended());
+    let launched = tasks.values().filter(|task| task.has_taken_room() && !task.has_ended());
     let (mut taken, mut awaited): (Memory, _) = (launched.map(Task::memory).sum(), Memory(0));
     for id in due {
         let task = &tasks[&id];
@@ -62,6 +65,45 @@ pub fn make_room(
         }
     }
     waiting
+}
+
+/// The tasks that are due for a first launch and do not fit beside what ended tasks have left in
+/// memory, each with the reason. The servers' books know nothing of that.
+pub fn crowded_out(
+    tasks: &Tasks,
+    memory: Memory,
+    now: Mono,
+    host: &impl Conditions,
+) -> BTreeMap<TaskId, String> {
+    let is_new = |task: &Task| {
+        !task.lacks_room
+            && (task.is_held && task.is_wanted() || task.memo.attempt == 0 && task.is_due(now))
+    };
+    let left = if tasks.values().any(is_new) { host.left_in_memory() } else { Memory(0) };
+    let mut refused = BTreeMap::new();
+    if left.0 <= memory.0 / TOLERATED_PART {
+        return refused;
+    }
+    // The kernel kills best-effort work first, so committed work is counted first.
+    let mut taken = left;
+    for committed in [true, false] {
+        let lane = || tasks.iter().filter(move |it| it.1.class().is_committed() == committed);
+        let staying = lane().filter(|(_, it)| it.has_taken_room() && it.memo.verdict.is_none());
+        taken += staying.map(|(_, task)| task.memory()).sum();
+        for (id, task) in lane().filter(|(_, task)| is_new(task)) {
+            if taken + task.memory() <= memory {
+                taken += task.memory();
+                continue;
+            }
+            let reason = format!(
+                "ended tasks left {} MiB in this host's tmpfs folders, and the task does not fit \
+                 beside that; delete those files",
+                left.0 >> 20
+            );
+            refused.insert(*id, reason);
+        }
+    }
+    refused
 }
 
 /// Presses leaving tasks until they would free `lacking`. Returns whether there is any to wait for.

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tailbound_model::{Class, JobId, Memory, Mono, TaskId};
-use tailbound_wire::{Ending, Phase, TaskAssignment, TaskStatus};
+use tailbound_wire::{Alive, Desired, Ending, Phase, TaskAssignment, TaskStatus};
 
 use super::{
     Action, Answer, Conditions, Exit, Memo, Process, Purpose, Reached, Reply, address::PortSearch,
-    exiting::Exiting, health::Health, limits::out_of_memory,
+    exiting::Exiting, health::Health,
 };
 
 /// The wait before a replica's first restart. It doubles with each crash in a row.
@@ -36,6 +36,10 @@ pub struct Task {
     pub rivalled: bool,
     /// Whether it takes over the room of a task that ran here, and so is no new load.
     pub is_heir: bool,
+    /// Whether it is a standby whose turn has not come.
+    pub lacks_room: bool,
+    /// Whether it was launched ahead, and its process waits to run the command.
+    pub is_held: bool,
     /// Since when it has waited for room, and why, once that is worth telling.
     wait: Option<(Mono, Option<&'static str>)>,
     stage: Stage,
@@ -46,6 +50,8 @@ pub struct Task {
     reached: Reached,
     remembered: Option<Memo>,
     reported: Option<TaskStatus>,
+    /// Whether the servers may believe something of it that this agent has not told them.
+    is_called: bool,
 }
 
 enum Stage {
@@ -71,9 +77,10 @@ enum Stage {
 
 impl Task {
     pub fn new(id: TaskId, assignment: TaskAssignment) -> Self {
+        let lacks_room = matches!(assignment.desired, Desired::Standby | Desired::Recalled);
         let memo = Memo { assignment, attempt: 0, ready: false, verdict: None, asked: None };
         let stage = Stage::Waiting { due: Mono(0), shown: None };
-        Self { listed: true, stage, ..Self::adopted(id, memo) }
+        Self { listed: true, lacks_room, stage, ..Self::adopted(id, memo) }
     }
 
     pub fn adopted(id: TaskId, memo: Memo) -> Self {
@@ -85,6 +92,8 @@ impl Task {
             listed: false,
             rivalled: false,
             is_heir: false,
+            lacks_room: false,
+            is_held: false,
             wait: None,
             stage,
             crashes: 0,
@@ -92,6 +101,7 @@ impl Task {
             reached,
             remembered,
             reported: None,
+            is_called: false,
         }
     }
 
@@ -132,9 +142,8 @@ impl Task {
         let volume = self.memo.assignment.volume.as_ref()?;
         let held = "the cluster was restored, and a newer copy of its volumes may exist; see \
                     `tailbound volume resume`";
-        let counting = "its old host is counting the files that were moved";
-        let is_counting = volume.source == Some(tailbound_wire::Source::Counting);
-        volume.held.then_some(held).or(is_counting.then_some(counting))
+        let is_reading = volume.source == Some(tailbound_wire::Source::Reading);
+        volume.held.then_some(held).or(is_reading.then_some(crate::copies::AWAITS_SOURCE))
     }
 
     /// What keeps it from a launch for longer than a moment.
@@ -150,7 +159,34 @@ impl Task {
 
     /// Whether its launch makes others wait.
     pub fn holds_slot(&self, now: Mono) -> bool {
-        matches!(self.stage, Stage::Launching { since } if now.since(since) < SLOW_LAUNCH)
+        !self.is_held
+            && matches!(self.stage, Stage::Launching { since } if now.since(since) < SLOW_LAUNCH)
+    }
+
+    /// Whether the servers list it, and its end is not decided.
+    pub fn is_wanted(&self) -> bool {
+        self.listed && self.memo.verdict.is_none()
+    }
+
+    /// Whether it has been launched, in room of its own.
+    pub fn has_taken_room(&self) -> bool {
+        self.memo.attempt > 0 && !self.lacks_room && !self.is_held
+    }
+
+    pub fn handle_held(&mut self, now: Mono) {
+        if matches!(self.stage, Stage::Launching { .. }) {
+            (self.is_held, self.lacks_room) = (true, true);
+            if self.memo.verdict.is_some() {
+                // The last agent did not get as far as killing it.
+                self.stop(now, Duration::ZERO);
+            }
+        }
+    }
+
+    /// Returns whether its process was held, and may now run the command.
+    pub fn release(&mut self) -> bool {
+        let may_run = !self.lacks_room && self.is_wanted();
+        may_run && std::mem::take(&mut self.is_held)
     }
 
     pub fn awaits_exit(&self) -> bool {
@@ -182,6 +218,10 @@ impl Task {
         self.memo.verdict.is_some() && !self.has_ended()
     }
 
+    pub fn is_running(&self) -> bool {
+        matches!(self.stage, Stage::Running { .. })
+    }
+
     pub fn has_ended(&self) -> bool {
         matches!(self.stage, Stage::Ended)
     }
@@ -211,7 +251,18 @@ impl Task {
     }
 
     pub fn report_again(&mut self) {
-        self.reported = None;
+        (self.reported, self.is_called) = (None, true);
+    }
+
+    /// The main process of a replica, unless that has been seen to end.
+    pub fn alive(&self) -> Option<Alive> {
+        let process = match &self.stage {
+            _ if self.memo.assignment.batch => return None,
+            Stage::Running { process, .. } => process,
+            Stage::Exiting(Exiting { process, exit: None, .. }) => process.as_ref()?,
+            _ => return None,
+        };
+        Some(Alive { pid: Some(process.pid), ready: self.memo.ready })
     }
 
     pub fn decline(&mut self, reason: String) {
@@ -321,8 +372,7 @@ impl Task {
         self.reached.update(reached);
         // Its output may lack what the killed process would have added, whatever it exits with.
         if self.memo.assignment.batch && reached.killed > 0 {
-            let reason = out_of_memory(&self.memo.assignment.template);
-            self.end(now, Ending::Failed(reason), Duration::ZERO);
+            self.end(now, reached.verdict(&self.memo.assignment.template), Duration::ZERO);
         }
     }
 
@@ -385,15 +435,15 @@ impl Task {
         };
         let TaskAssignment { batch, template, .. } = &self.memo.assignment;
         let was_killed = matches!(exit, Exit::Signal(9) | Exit::Code(KILLED)) && cause.is_none();
-        let reason = if any_killed && (*batch || was_killed) {
-            out_of_memory(template)
+        let reason = if any_killed && was_killed {
+            self.reached.out_of_memory("killed", template)
         } else {
             let first = cause.clone().unwrap_or_else(|| exit.to_string());
             Vec::from_iter([first].into_iter().chain(self.reached.describe(template))).join("; ")
         };
         if *batch {
             self.memo.verdict.get_or_insert(match exit {
-                _ if any_killed => Ending::Failed(reason),
+                _ if any_killed => self.reached.verdict(template),
                 Exit::Code(0) => Ending::Succeeded,
                 Exit::Unseen | Exit::Hindered(_) => Ending::Evicted(reason),
                 _ => Ending::Failed(reason),
@@ -497,7 +547,11 @@ impl Task {
             }
             Stage::Launching { .. } | Stage::Exiting(_) | Stage::Returning { .. } => None,
             Stage::Ended => self.memo.verdict.clone().map(Phase::Ended),
-        }?;
+        };
+        // Otherwise a restored backup would have it running for as long as its image is pulled.
+        let is_down = self.listed && !self.memo.assignment.batch && self.alive().is_none();
+        let is_called = std::mem::take(&mut self.is_called);
+        let phase = phase.or((is_called && is_down).then_some(Phase::Starting))?;
         let restarts = self.memo.attempt.saturating_sub(1);
         let status = TaskStatus { task: self.id, phase, restarts };
         if self.reported.as_ref() == Some(&status) {

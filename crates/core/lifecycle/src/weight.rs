@@ -5,9 +5,13 @@
 //! comes last. Nothing is capped: an overrunning task still gets whatever the others leave, and
 //! has its whole weight back as soon as it has made up for the excess.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use tailbound_model::{Class, Millicores, Mono};
+use tailbound_model::{Class, JobId, Millicores, Mono};
+use tailbound_wire::TaskAssignment;
 
 /// The most that a task can owe, in seconds of its reservation. Its neighbours' bursts can hold it
 /// below that reservation until this much is repaid.
@@ -104,6 +108,24 @@ impl Overrun {
         self.reserved == Millicores(0)
             || (class == Class::Reserved && !is_waited_for && company.serves_a_promise && hogs)
     }
+}
+
+/// The CPU weight of each job among a host's running best-effort `tasks`.
+///
+/// One team's jobs share a crowded host equally. Between teams each job weighs what it counts against
+/// its team's share, or a team would win CPU by splitting its work into more jobs.
+pub fn job_weights<'a>(
+    tasks: impl Iterator<Item = &'a TaskAssignment>,
+) -> BTreeMap<JobId, Millicores> {
+    let (mut weights, mut teams) = (BTreeMap::<_, Millicores>::new(), BTreeSet::new());
+    for task in tasks {
+        *weights.entry(task.job).or_default() += task.share;
+        teams.insert(task.job_name.team());
+    }
+    if teams.len() == 1 {
+        weights.values_mut().for_each(|weight| *weight = Millicores(1000));
+    }
+    weights
 }
 
 #[cfg(test)]

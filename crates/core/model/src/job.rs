@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JobName, Memory, Millicores, Promise, Resources, state::named};
+use crate::{JobKey, JobRef, Memory, Millicores, Promise, Resources, state::named};
 
 named! {
     /// How a job is treated when a host is short of something.
@@ -29,7 +29,7 @@ impl Class {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSpec {
     /// Unique in the cluster.
-    pub name: JobName,
+    pub name: JobKey,
     /// Replicas that keep running, or tasks that finish.
     pub shape: Shape,
     /// CPU per task: a first guess for guaranteed work, a placement hint for best-effort work.
@@ -42,21 +42,34 @@ pub struct JobSpec {
     pub replace: Option<Replace>,
     /// The jobs that a service's requests wait for, in order of name. They need not exist.
     #[serde(default)]
-    pub depends_on: Vec<JobName>,
+    pub depends_on: Vec<JobRef>,
     /// A request that may be sent to a service at any rate, to prove a new version.
     pub load_test: Option<LoadTest>,
-    /// Batch jobs with a higher one are placed first.
+    /// Of a team's batch jobs, those with a higher one are placed first.
     #[serde(default)]
     pub priority: i32,
     /// How long each attempt of a batch task may run.
     pub timeout: Option<Duration>,
+    /// Whether a version may replace another though none of its answers was seen to succeed.
+    #[serde(default)]
+    pub allow_unverified: bool,
     /// What each task runs. Changing it replaces the tasks; changing the rest does not.
     pub template: Arc<Template>,
+    /// Its routes on the gateways, in order.
+    #[serde(default)]
+    pub expose: Box<[crate::Route]>,
+    /// The most tasks of a batch job that may be on hosts at once.
+    pub max_running: Option<u32>,
+    /// How a new program is tried before it replaces the old one.
+    pub canary: Option<Canary>,
+    /// The batch jobs of its team that must succeed before a run of this one starts, in order of name.
+    #[serde(default)]
+    pub after: Box<[crate::Name]>,
 }
 
 impl JobSpec {
     /// A job with every other field at its default.
-    pub fn new(name: JobName, shape: Shape, template: Arc<Template>) -> Self {
+    pub fn new(name: JobKey, shape: Shape, template: Arc<Template>) -> Self {
         Self {
             name,
             shape,
@@ -68,7 +81,12 @@ impl JobSpec {
             load_test: None,
             priority: 0,
             timeout: None,
+            allow_unverified: false,
+            expose: Box::default(),
             template,
+            max_running: None,
+            after: Box::default(),
+            canary: None,
         }
     }
 
@@ -91,6 +109,15 @@ named! {
         /// The old one is stopped once the new one is ready, if there is room for both.
         StartFirst = "start-first",
     }
+}
+
+/// A new program runs on a few replicas first, and is compared with the old one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Canary {
+    /// How many replicas run it.
+    pub replicas: u32,
+    /// For how long they must do as well as the old ones. Without it, only a client promotes them.
+    pub hold: Option<Duration>,
 }
 
 /// A request that is safe to repeat.
@@ -157,9 +184,9 @@ pub struct Template {
     /// Ports besides `PORT`, by name; 0 picks a free one.
     pub ports: BTreeMap<String, u16>,
     /// Decides whether the task gets traffic.
-    pub ready: Option<Check>,
+    pub ready: Option<Box<Check>>,
     /// Decides whether the task is restarted.
-    pub live: Option<Check>,
+    pub live: Option<Box<Check>>,
     /// Windows this soon after a start still throttle, but teach and decide nothing else.
     pub warmup: Duration,
     /// The time between SIGTERM and SIGKILL.
@@ -170,6 +197,18 @@ pub struct Template {
     /// A hard limit on processes and threads together.
     #[serde(default = "default_max_processes")]
     pub max_processes: u32,
+    /// What the promise's durations cover.
+    #[serde(default)]
+    pub measure: Measure,
+    /// Whom it calls, and how it may be called.
+    #[serde(default)]
+    pub calling: crate::Calling,
+    /// The files of its working folder, by path.
+    #[serde(default)]
+    pub files: BTreeMap<String, crate::Contents>,
+    /// What is downloaded into that folder first, in order.
+    #[serde(default)]
+    pub fetch: Vec<crate::Fetch>,
 }
 
 fn default_max_processes() -> u32 {
@@ -198,7 +237,11 @@ impl Template {
             warmup: Duration::ZERO,
             stop_timeout: Duration::from_secs(10),
             volumes: Vec::new(),
+            calling: crate::Calling::default(),
             max_processes: Self::DEFAULT_MAX_PROCESSES,
+            measure: Measure::default(),
+            files: BTreeMap::new(),
+            fetch: Vec::new(),
         }
     }
 
@@ -233,6 +276,15 @@ pub enum Probe {
     Http(String),
     /// A TCP connection must be accepted.
     Tcp,
+    /// As `Http`, over TLS with any certificate.
+    Https(String),
+    /// The standard gRPC health service must answer `SERVING`.
+    Grpc {
+        /// The service to ask about; empty for the server as a whole.
+        service: String,
+        /// Whether to use TLS, with any certificate.
+        tls: bool,
+    },
 }
 
 /// Which of a task's spans count as requests.
@@ -249,6 +301,18 @@ pub struct SpanFilter {
 impl Default for SpanFilter {
     fn default() -> Self {
         Self { kinds: vec![SpanKind::Server], include: Vec::new(), exclude: Vec::new() }
+    }
+}
+
+named! {
+    /// What a promise's durations cover.
+    #[derive(Default)]
+    Measure {
+        /// Each request from its arrival at the host to its answer.
+        #[default]
+        Requests = "requests",
+        /// The handler's time alone.
+        Spans = "spans",
     }
 }
 

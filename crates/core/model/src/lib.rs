@@ -1,10 +1,13 @@
 //! Names, units and job specifications shared by every part of Tailbound.
 //!
-//! These types travel between nodes and into the durable log in a positional encoding, so changing
-//! a field changes the wire and disk formats.
+//! These types travel between nodes and into the durable log. [`cluster_version`] says how to change one.
 
+mod calling;
+pub mod cluster_version;
+mod files;
 mod ids;
 mod job;
+mod order;
 mod profile;
 mod promise;
 mod state;
@@ -12,10 +15,17 @@ mod time;
 mod units;
 mod words;
 
-pub use ids::{HostName, Incarnation, InvalidName, JobId, JobName, TaskId, Version};
-pub use job::{
-    Check, Class, JobSpec, LoadTest, Probe, Replace, Secret, Shape, SpanFilter, SpanKind, Template,
+pub use calling::{Calling, Protocol, Route};
+pub use files::{Contents, Fetch};
+pub use ids::{
+    DEFAULT_TEAM, HostName, Incarnation, InvalidName, JobId, JobKey, JobRef, Name, SecretKey,
+    TaskId, TeamName, Version,
 };
+pub use job::{
+    Canary, Check, Class, JobSpec, LoadTest, Measure, Probe, Replace, Secret, Shape, SpanFilter,
+    SpanKind, Template,
+};
+pub use order::RunState;
 pub use profile::{Origin, Point, Profile};
 pub use promise::{Promise, Quantile, Target};
 pub use state::{PromiseState, Resource, TaskState};

@@ -38,6 +38,17 @@ impl Quantile {
         (allowed + 2.5 * allowed.sqrt() + 1.5).ceil() as u64
     }
 
+    /// Whether one `part` of `all` requests misses a target for reasons of its own. Each is given as its
+    /// misses and its count. The rest must meet the target, and be so many that they would have shown
+    /// several misses, and far more than they did, had they fared as the part did.
+    pub fn is_outlier(self, part: (u64, u64), all: (u64, u64)) -> bool {
+        let (missed, count) = (all.0.saturating_sub(part.0), all.1.saturating_sub(part.1));
+        let expected = part.0 as f64 / part.1.max(1) as f64 * count as f64;
+        !self.is_over(missed, count)
+            && expected >= (4.0 * missed as f64).max(5.0)
+            && part.0 >= self.convincing(part.1)
+    }
+
     /// Whether one window of `count` requests is bad.
     ///
     /// Up to p99 that is exactly [`Quantile::is_over`]. A window may hold too few requests to

@@ -3,7 +3,7 @@
 use std::{
     fmt,
     iter::Sum,
-    ops::{Add, AddAssign, Sub, SubAssign},
+    ops::{Add, AddAssign, Mul, Sub, SubAssign},
 };
 
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,15 @@ impl Resources {
     /// The larger CPU and the larger memory of the two.
     pub fn at_least(self, other: Resources) -> Resources {
         Resources { cpu: self.cpu.max(other.cpu), memory: self.memory.max(other.memory) }
+    }
+}
+
+impl Mul<u32> for Resources {
+    type Output = Self;
+
+    fn mul(self, count: u32) -> Self {
+        let memory = Memory(self.memory.0.saturating_mul(count.into()));
+        Self { cpu: Millicores(self.cpu.0.saturating_mul(count)), memory }
     }
 }
 

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use tailbound_ledger::{
-    AccessChange, Cause, Change, Command, Declaration, HostId, Job, NoRoom, Refusal, RequestKey,
-    Standing, Transaction, VolumeOrder,
+    AccessChange, BatchChange, Cause, Change, Command, Declaration, HostChange, HostId, Job,
+    JobChange, Ledger, NoRoom, Refusal, Release, RequestKey, Rollout, RunTerms, Standing,
+    TeamChange, Transaction, VolumeChange, VolumeOrder,
 };
-use tailbound_model::{HostName, JobName, JobSpec, Millicores, Resources, Shape};
+use tailbound_model::{HostName, JobKey, JobSpec, Millicores, Resources, Shape, TaskId};
 
 use crate::{
     Planner, Survey,
@@ -21,15 +22,15 @@ pub enum Request {
     /// Makes the job be as `spec` says.
     Submit { spec: Arc<JobSpec> },
     /// As `Submit` for a batch job, and always starts a run.
-    Run { spec: Arc<JobSpec> },
-    /// Changes the number of replicas.
-    Scale { job: JobName, replicas: u32 },
+    Run { spec: Arc<JobSpec>, terms: RunTerms },
+    /// Sets the number of replicas, whatever it has grown to.
+    Scale { job: JobKey, replicas: u32 },
     /// Replaces every task, in a rolling deploy.
-    Restart { job: JobName },
-    /// Returns to the last version whose rollout completed.
-    Rollback { job: JobName },
+    Restart { job: JobKey },
+    /// Returns to the good version `to`, or else to the last one of another program.
+    Rollback { job: JobKey, to: Option<u32> },
     /// Stops the job.
-    Stop { job: JobName },
+    Stop { job: JobKey },
     /// Empties a host, starting replacements first.
     Drain { host: HostName },
     /// Opens a drained host again.
@@ -37,28 +38,44 @@ pub enum Request {
     /// Writes off a host and everything on it.
     Forget { host: HostName },
     /// Removes, abandons or moves a job's volumes.
-    Volumes { job: JobName, order: VolumeOrder },
+    Volumes { job: JobKey, order: VolumeOrder },
     /// Lets volumes be used and made again after a restore.
     ResumeVolumes { force: bool },
     /// Changes tokens or secrets.
     Access(AccessChange),
     /// Records a refusal that rests on something outside the ledger, so that a repeat gets it too.
     Refused(Refusal),
+    /// Makes, changes or removes a team.
+    Team(TeamChange),
+    /// Lets a canary replace the old version.
+    Promote { job: JobKey },
+    /// Chooses a task in which to run `command`, and records that.
+    Exec { job: JobKey, task: Option<TaskId>, command: String },
 }
 
 impl Request {
-    pub(crate) fn job(&self) -> Option<&JobName> {
+    pub(crate) fn job(&self) -> Option<&JobKey> {
         match self {
-            Self::Submit { spec } | Self::Run { spec } => Some(&spec.name),
-            Self::Scale { job, .. } | Self::Restart { job } => Some(job),
-            Self::Rollback { job } | Self::Stop { job } => Some(job),
+            Self::Submit { spec } | Self::Run { spec, .. } => Some(&spec.name),
+            Self::Scale { job, .. } | Self::Restart { job } | Self::Promote { job } => Some(job),
+            Self::Rollback { job, .. } | Self::Exec { job, .. } | Self::Stop { job } => Some(job),
             Self::Drain { .. }
             | Self::Undrain { .. }
             | Self::Forget { .. }
             | Self::Volumes { .. }
             | Self::ResumeVolumes { .. }
             | Self::Access(_)
+            | Self::Team(_)
             | Self::Refused(_) => None,
+        }
+    }
+
+    /// The one team whose things it changes. Any other request is about the whole cell.
+    pub fn owner<'a>(&'a self, ledger: &'a Ledger) -> Option<&'a str> {
+        match self {
+            Self::Volumes { job, .. } => Some(job.team()),
+            Self::Access(change) => ledger.access().owner(change),
+            _ => self.job().map(JobKey::team),
         }
     }
 }
@@ -77,8 +94,11 @@ impl Planner {
             request.job().and_then(|name| Some((name, survey.ledger.revived(name.as_str())?)));
         if let Some((name, ledger)) = revived {
             let mut command = self.admit(survey.of(&ledger), request, if_version, key);
-            if !matches!(command.changes[..], [Change::Refuse { .. } | Change::RefuseRoom { .. }]) {
-                command.changes.insert(0, Change::Revive(name.clone()));
+            if !matches!(
+                command.changes[..],
+                [Change::Job(JobChange::Refuse { .. }) | Change::Job(JobChange::RefuseRoom { .. })]
+            ) {
+                command.changes.insert(0, Change::Job(JobChange::Revive(name.clone())));
             }
             return command;
         }
@@ -92,9 +112,13 @@ impl Planner {
         };
         let refuse = |refusal| match (request.job().cloned(), refusal) {
             (Some(job), Refusal::NoRoom(no_room)) => {
-                vec![Change::RefuseRoom { job, no_room, unseen: survey.ledger.version().index }]
+                vec![Change::Job(JobChange::RefuseRoom {
+                    job,
+                    no_room,
+                    unseen: survey.ledger.version().index,
+                })]
             }
-            (job, refusal) => vec![Change::Refuse { job, refusal }],
+            (job, refusal) => vec![Change::Job(JobChange::Refuse { job, refusal })],
         };
         Command { key, by: None, changes: planned.unwrap_or_else(refuse) }
     }
@@ -106,7 +130,7 @@ impl Planner {
         job: Option<&Job>,
     ) -> Result<Vec<Change>, Refusal> {
         let active = job.filter(|job| !job.stopped);
-        let named = |name: &JobName| {
+        let named = |name: &JobKey| {
             job.ok_or_else(|| Refusal::UnknownJob(name.clone()))?;
             active.ok_or_else(|| {
                 Refusal::Invalid(format!("{name} is stopped; apply its file to start it again"))
@@ -120,44 +144,70 @@ impl Planner {
             Request::Submit { spec } => {
                 return self.submit(survey, spec.clone(), job.filter(|job| job.is_kept_by(spec)));
             }
-            Request::Run { spec }
-                if !spec.shape.is_batch() || has_schedule(spec) && active.is_none() =>
-            {
-                return Err(Refusal::Invalid(
-                    "tasks: only a batch job can be run, and one with a schedule must be applied first"
-                        .into(),
-                ));
-            }
-            Request::Run { spec } => {
-                let mut changes = self.submit(survey, spec.clone(), active)?;
-                let again = active.filter(|job| job.spec() == &**spec || has_schedule(spec));
-                changes.retain(|change| !matches!(change, Change::Confirm(_)));
-                changes.extend(again.map(|job| Change::Run { job: job.id, scheduled: false }));
-                return Ok(changes);
-            }
+            Request::Run { spec, terms } => return self.run(survey, spec, terms, active),
             Request::Scale { job, replicas } => {
                 return self.scale(survey, named(job)?, *replicas);
+            }
+            Request::Restart { job } if named(job)?.canary.is_some() => {
+                return Err(Refusal::Invalid(format!(
+                    "{job} has a canary, so its old replicas would not restart; first run \
+                     `tailbound promote {job}` or `tailbound rollback {job}`"
+                )));
             }
             Request::Restart { job } => {
                 return self.new_version(survey, named(job)?.current.spec.clone(), Cause::Restart);
             }
-            Request::Rollback { job } => return self.roll_back(survey, named(job)?),
-            Request::Stop { job: name } => {
-                Change::StopJob(job.ok_or_else(|| Refusal::UnknownJob(name.clone()))?.id)
+            Request::Rollback { job, to } => return self.roll_back(survey, named(job)?, *to),
+            Request::Promote { job } => return self.promote_on_request(survey, named(job)?),
+            Request::Stop { job: name } => Change::Job(JobChange::StopJob(
+                job.ok_or_else(|| Refusal::UnknownJob(name.clone()))?.id,
+            )),
+            Request::Exec { job: name, task, command } => {
+                let job = job.ok_or_else(|| Refusal::UnknownJob(name.clone()))?.id;
+                Change::Job(JobChange::Exec { job, task: *task, command: command.clone() })
             }
             Request::Drain { host: name } => {
-                Change::SetDraining { host: host(name)?, draining: true }
+                Change::Host(HostChange::SetDraining { host: host(name)?, draining: true })
             }
             Request::Undrain { host: name } => {
-                Change::SetDraining { host: host(name)?, draining: false }
+                Change::Host(HostChange::SetDraining { host: host(name)?, draining: false })
             }
-            Request::Forget { host: name } => Change::Forget(host(name)?),
-            Request::Volumes { job, order } => Change::Volumes(job.clone(), order.clone()),
-            Request::ResumeVolumes { force } => Change::ResumeVolumes { force: *force },
+            Request::Forget { host: name } => Change::Host(HostChange::Forget(host(name)?)),
+            Request::Volumes { job, order } => {
+                Change::Volume(VolumeChange::Order(job.clone(), order.clone()))
+            }
+            Request::ResumeVolumes { force } => {
+                Change::Volume(VolumeChange::Resume { force: *force })
+            }
             Request::Access(change) => Change::Access(change.clone()),
+            Request::Team(change) => Change::Team(change.clone()),
             Request::Refused(refusal) => return Err(refusal.clone()),
         };
         Ok(vec![change])
+    }
+
+    fn run(
+        &mut self,
+        survey: &Survey,
+        spec: &Arc<JobSpec>,
+        terms: &RunTerms,
+        active: Option<&Job>,
+    ) -> Result<Vec<Change>, Refusal> {
+        if !spec.shape.is_batch() || has_schedule(spec) && active.is_none() {
+            return Err(Refusal::Invalid(
+                "tasks: only a batch job can be run, and one with a schedule must be applied first"
+                    .into(),
+            ));
+        }
+        let is_unchanged = active.is_some_and(|job| job.current.spec == *spec);
+        let mut changes =
+            if is_unchanged { Vec::new() } else { self.submit(survey, spec.clone(), active)? };
+        if let Some(Change::Job(JobChange::Declare(declaration))) = changes.first_mut() {
+            declaration.terms = terms.clone();
+        }
+        let again = active.filter(|_| is_unchanged || has_schedule(spec));
+        changes.extend(again.map(|job| another_run(job, terms.clone())));
+        Ok(changes)
     }
 
     fn submit(
@@ -167,36 +217,71 @@ impl Planner {
         active: Option<&Job>,
     ) -> Result<Vec<Change>, Refusal> {
         if let Some(job) = active.filter(|job| job.current.spec == spec) {
-            return Ok(vec![Change::Confirm(job.id)]);
+            if survey.ledger.deserves_another_run(job) {
+                return Ok(vec![another_run(job, RunTerms::default())]);
+            }
+            return Ok(vec![Change::Job(JobChange::Confirm(job.id))]);
+        }
+        if let Some(job) = active.filter(|job| !job.stopped) {
+            survey.check_verifiable(job, &spec)?;
+            crate::canary::check_possible(job, &spec)?;
         }
         self.new_version(survey, spec, Cause::Submit)
     }
 
     fn scale(&mut self, survey: &Survey, job: &Job, count: u32) -> Result<Vec<Change>, Refusal> {
-        let Shape::Service { replicas, max_replicas } = job.spec().shape else {
+        if job.spec().shape.is_batch() {
             let name = job.name();
             let text = format!("{name} is a batch job; change `tasks` in its file and apply that");
             return Err(Refusal::Invalid(text));
-        };
-        let given = (max_replicas > replicas).then_some(max_replicas);
-        let given = given.or(survey.ledger.course(job).ceiling);
-        let shape = Shape::Service { replicas: count, max_replicas: given.unwrap_or(0).max(count) };
-        let spec = Arc::new(JobSpec { shape, ..job.spec().clone() });
-        let mut changes = self.submit(survey, spec, Some(job))?;
-        let hidden = given.filter(|most| *most <= count);
-        changes
-            .extend(hidden.map(|max_replicas| Change::KeepCeiling { job: job.id, max_replicas }));
-        Ok(changes)
+        }
+        let (spec, ceiling) = scaled(job, &job.current, count);
+        if spec == job.current.spec && count == job.current.replicas {
+            return Ok(vec![Change::Job(JobChange::Confirm(job.id))]);
+        }
+        survey.check_count(job, &spec)?;
+        Ok(self.new_version(survey, spec, Cause::Scale)?.into_iter().chain(ceiling).collect())
     }
 
-    pub(crate) fn roll_back(&mut self, survey: &Survey, job: &Job) -> Result<Vec<Change>, Refusal> {
-        let stable = job.stable.as_ref().filter(|stable| {
-            stable.spec != job.current.spec || stable.revision != job.current.revision
-        });
-        let stable = stable.ok_or_else(|| {
-            Refusal::Invalid(format!("{} has no earlier good version to return to", job.name()))
-        })?;
-        self.new_version(survey, stable.spec.clone(), Cause::Rollback)
+    fn roll_back(
+        &mut self,
+        survey: &Survey,
+        job: &Job,
+        to: Option<u32>,
+    ) -> Result<Vec<Change>, Refusal> {
+        let target = rollback_target(job, to).map_err(Refusal::Invalid)?;
+        let has_its_count = job.current.scaled || target.spec == job.current.spec;
+        if has_its_count
+            && target.is_same_program(job.spec())
+            && !job.current.runs_otherwise_than(target)
+        {
+            return Ok(vec![Change::Job(JobChange::Confirm(job.id))]);
+        }
+        self.return_with_count(survey, job, target)
+    }
+
+    /// A count that was set by hand since the present program came is kept, if `target` has room for it.
+    pub(crate) fn return_with_count(
+        &mut self,
+        survey: &Survey,
+        job: &Job,
+        target: &Release,
+    ) -> Result<Vec<Change>, Refusal> {
+        if job.current.scaled {
+            let (spec, ceiling) = scaled(job, target, job.spec().shape.count());
+            if let Ok(changes) = self.new_version(survey, spec, Cause::Rollback) {
+                return Ok(changes.into_iter().chain(ceiling).collect());
+            }
+        }
+        self.return_to(survey, target)
+    }
+
+    pub(crate) fn return_to(
+        &mut self,
+        survey: &Survey,
+        release: &Release,
+    ) -> Result<Vec<Change>, Refusal> {
+        self.new_version(survey, release.spec.clone(), Cause::Rollback)
     }
 
     fn new_version(
@@ -206,11 +291,13 @@ impl Planner {
         cause: Cause,
     ) -> Result<Vec<Change>, Refusal> {
         let before = survey.ledger.job_named(spec.name.as_str());
-        let start = survey.start(before, &spec, cause, true)?;
+        let start = |keeps_growth| {
+            within_quota(survey, (&spec, cause), survey.start(before, &spec, cause, keeps_growth)?)
+        };
+        let (start, fewer) = (start(true)?, || start(false).ok());
         let replicas = start.replicas;
         self.begin(survey, (&spec, cause), start).or_else(|no_room| {
-            let fewer = survey.start(before, &spec, cause, false).ok();
-            let Some(fewer) = fewer.filter(|fewer| fewer.replicas < replicas) else {
+            let Some(fewer) = fewer().filter(|fewer| fewer.replicas < replicas) else {
                 return Err(Refusal::NoRoom(Box::new(no_room)));
             };
             // Another program of another size may not need the replicas that were added to this one.
@@ -240,9 +327,24 @@ impl Planner {
     ) -> Result<Vec<Change>, NoRoom> {
         let before = survey.ledger.job_named(spec.name.as_str());
         let parent = before.map_or(0, |job| job.current.version);
+        let changes = before.map(|job| tailbound_jobfile::summarise_diff(job.spec(), spec));
+        let changes: Arc<str> = changes.unwrap_or_default().into();
         let mut planned = sizes.into_iter().map(|cpu| {
-            let (spec, profile) = (spec.clone(), profile.clone());
-            self.staff(survey, before, Declaration { spec, parent, cpu, replicas, profile, cause })
+            let (spec, profile, changes) = (spec.clone(), profile.clone(), changes.clone());
+            self.staff(
+                survey,
+                before,
+                Declaration {
+                    spec,
+                    parent,
+                    cpu,
+                    terms: RunTerms::default(),
+                    replicas,
+                    profile,
+                    cause,
+                    changes,
+                },
+            )
         });
         let first = planned.next().expect("a version has a size");
         first.or_else(|no_room| planned.find_map(Result::ok).ok_or(no_room)).map_err(|no_room| {
@@ -263,7 +365,7 @@ impl Planner {
         declaration: Declaration,
     ) -> Result<Vec<Change>, NoRoom> {
         let Declaration { spec, parent, cause, .. } = declaration.clone();
-        let declare = Change::Declare(declaration);
+        let declare = Change::Job(JobChange::Declare(declaration.clone()));
         if !spec.template.class.is_committed() {
             return Ok(vec![declare]);
         }
@@ -274,7 +376,16 @@ impl Planner {
             // The ledger refuses the declaration itself, and will say why.
             return Ok(vec![declare]);
         };
-        let urgency = if cause == Cause::Submit { Urgency::New } else { Urgency::Owed };
+        let urgency = if matches!(cause, Cause::Submit | Cause::Scale) {
+            Urgency::New
+        } else {
+            Urgency::Owed
+        };
+        if job.canary.is_some() && cause == Cause::Submit {
+            // A version whose other replicas would not fit is refused now, and not after its hold.
+            let spec = Arc::new(JobSpec { canary: None, ..JobSpec::clone(&spec) });
+            self.staff(survey, before, Declaration { spec, ..declaration })?;
+        }
         if before.is_some_and(|before| may_keep_other_sizes(before, &job, cause)) {
             let moves = resize_kept(survey, &mut transaction, &job);
             grant_openings(survey, &mut self.rng, &mut transaction, (&job, urgency), &moves)?;
@@ -285,7 +396,7 @@ impl Planner {
         {
             // Replicas that grew for a higher rate must not keep the lower one from starting.
             let rate = |job: &Job| job.spec().template.promise.as_ref().map(|it| it.rate);
-            if rate(&job).is_none() || before.and_then(rate) <= rate(&job) {
+            if job.canary.is_some() || rate(&job).is_none() || before.and_then(rate) <= rate(&job) {
                 return Err(no_room);
             }
             shrink_outgoing(survey, &mut transaction, &job);
@@ -293,6 +404,80 @@ impl Planner {
         }
         Ok(transaction.finish(None).changes)
     }
+}
+
+/// Leaves out the sizes that the team's quota does not allow. The ledger checks the outcome again.
+fn within_quota(
+    survey: &Survey,
+    (spec, cause): (&JobSpec, Cause),
+    mut start: Start,
+) -> Result<Start, Refusal> {
+    let before = survey.ledger.job_named(spec.name.as_str());
+    if !spec.template.class.is_committed()
+        || before.is_some_and(|job| job.is_rescued_by(spec, cause))
+    {
+        return Ok(start);
+    }
+    let mut refusal = String::new();
+    start.sizes.retain(|&cpu| {
+        let claim = || Resources { cpu, ..spec.size() } * start.replicas;
+        survey.ledger.check_claim(&spec.name, claim).map_err(|text| refusal = text).is_ok()
+    });
+    match &start.evidence {
+        _ if !start.sizes.is_empty() => Ok(start),
+        Some(evidence) => Err(Refusal::OverQuota(format!("{refusal}. {evidence}"))),
+        None => Err(Refusal::OverQuota(refusal)),
+    }
+}
+
+/// The spec of `release` with `count` replicas, and the change that remembers its `max_replicas` if that hides it.
+fn scaled(job: &Job, release: &Release, count: u32) -> (Arc<JobSpec>, Option<Change>) {
+    let given = match release.spec.shape {
+        Shape::Service { replicas, max_replicas } if max_replicas > replicas => Some(max_replicas),
+        _ => release.ceiling,
+    };
+    let shape = Shape::Service { replicas: count, max_replicas: given.unwrap_or(0).max(count) };
+    let hidden = given.filter(|most| *most <= count);
+    let ceiling = hidden
+        .map(|max_replicas| Change::Job(JobChange::KeepCeiling { job: job.id, max_replicas }));
+    (Arc::new(JobSpec { shape, ..JobSpec::clone(&release.spec) }), ceiling)
+}
+
+/// The version that a client's rollback means, or why there is none.
+fn rollback_target(job: &Job, to: Option<u32>) -> Result<&Release, String> {
+    let name = job.name();
+    if let Some(to) = to {
+        let kept = || job.good.iter().chain([&job.current]);
+        return kept().find(|it| it.version == to).ok_or_else(|| {
+            let versions = Vec::from_iter(kept().map(|it| it.version.to_string())).join(", ");
+            format!(
+                "{name} cannot return to version {to}. It keeps the present version and the last good \
+                 one of each earlier program: {versions}"
+            )
+        });
+    }
+    // A script that rolls back whenever a deploy fails must not undo the deploy before it,
+    // whether it comes before the automatic rollback or after it.
+    let is_owed =
+        |it: &&Release| job.rollout == Rollout::Failed && job.current.runs_otherwise_than(it);
+    let previous = job.stable().filter(is_owed).or(job.previous_program());
+    if let Some((failed, restored)) = job.undone_failure() {
+        let further = previous.map_or("There is no earlier good version".into(), |it| {
+            format!("To go further back, run `tailbound rollback {name} --to {}`", it.version)
+        });
+        return Err(format!(
+            "{name} has been rolled back already: version {} failed, and version {} runs the program \
+             of version {} again. {further}",
+            failed.version, job.current.version, restored.version
+        ));
+    }
+    previous.ok_or_else(|| {
+        format!("{name} has no earlier good version to return to; a scale or a restart makes none")
+    })
+}
+
+fn another_run(job: &Job, terms: RunTerms) -> Change {
+    Change::Batch(BatchChange::Run { job: job.id, scheduled: false, terms })
 }
 
 fn has_schedule(spec: &JobSpec) -> bool {
@@ -313,7 +498,7 @@ fn resize_kept(survey: &Survey, transaction: &mut Transaction, job: &Job) -> Vec
     let declared = transaction.ledger().clone();
     let reason = format!("version {} reserves {}", job.current.version, job.current.cpu);
     let kept = declared.tasks_of(job).filter(|(task, host)| {
-        job.is_current(task) && declared.missing_label(host, job.spec()).is_none()
+        job.is_current(task) && !job.is_held(task.index) && !declared.is_misplaced(job, task, host)
     });
     let (present, lost): (Vec<_>, Vec<_>) =
         kept.partition(|(_, host)| host.standing == Standing::Present);
@@ -355,11 +540,17 @@ pub(crate) fn resize(
         // A shrink needs no measurement, but is a growth if an earlier one in its entry is not applied.
         survey.fresh(host).map_or(u32::MAX, |(_, age)| age)
     } else {
+        survey.ledger.check_resize(task, cpu)?;
         let fit = survey.fit(host, job, extra, Urgency::Owed);
         fit.map_err(|miss| cannot(miss.describe(&survey, extra)))?.measurement_age_ms
     };
     let reason = reason.to_owned();
     transaction
-        .push(Change::Resize { task: task.reference(), cpu, measurement_age_ms, reason })
+        .push(Change::Job(JobChange::Resize {
+            task: task.reference(),
+            cpu,
+            measurement_age_ms,
+            reason,
+        }))
         .map_err(|_| cannot("the task is being replaced".into()))
 }

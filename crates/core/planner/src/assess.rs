@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Host, Job, Standing};
-use tailbound_model::{Mono, Promise, PromiseState};
+use tailbound_ledger::{Host, Job, Release, Rollout, Standing};
+use tailbound_model::{Promise, PromiseState};
 use tailbound_wire::{BudgetState, Doubt, ErrorBudget, Resident, Tail};
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
 pub const NO_REQUESTS: &str = "no requests arrive";
 /// A promise is on probation until a replica has served this many windows after its warm-up.
 const PROBATION_WINDOWS: u32 = 5;
-/// A service with no ready replica is broken, unless its version is younger than this.
+/// A service with no ready replica is broken, unless its version is younger than this and has yet to roll out.
 const START_GRACE: Duration = Duration::from_secs(60);
 /// Traffic this many times the promised rate, and three standard deviations more, is over it.
 const RATE_TOLERANCE: f64 = 1.05;
@@ -53,10 +53,6 @@ fn requests(replica: &Replica) -> f64 {
 
 fn outcomes(replica: &Replica) -> Outcomes {
     replica.measured.map(|(_, usage)| usage.breach.outcomes).unwrap_or_default()
-}
-
-fn may_relapse(replica: &Replica) -> bool {
-    replica.measured.is_some_and(|(_, usage)| usage.breach.bouts.may_return())
 }
 
 fn is_blind(resident: &Resident) -> bool {
@@ -107,9 +103,19 @@ fn allow_for_rate(
 }
 
 impl<'a> Survey<'a> {
-    /// Judges the job's promise on the hosts' digests, which include queueing that spans miss.
+    /// Judges the job's promise on the hosts' digests, and on what its callers report.
     pub fn assess(&self, job: &'a Job) -> Assessment {
         self.assess_replicas(job, || self.replicas(job))
+    }
+
+    /// Each measured replica's recent requests a second, and how many of them were late or failed.
+    pub fn misses_by_replica(&self, job: &'a Job) -> Vec<(&'a tailbound_ledger::Task, [f64; 2])> {
+        let measured = self.replicas(job).into_iter().filter(|it| it.measured.is_some());
+        let each = measured.map(|replica| {
+            let Outcomes { good, late, failed, .. } = outcomes(&replica);
+            (replica.task, [good + late + failed, late + failed].map(f64::from))
+        });
+        each.collect()
     }
 
     pub(crate) fn assess_replicas(
@@ -124,7 +130,7 @@ impl<'a> Survey<'a> {
         replicas.retain(|replica| replica.is_ready() || replica.is_breaching());
         let tail = replicas.iter().filter_map(Replica::tail).reduce(f32::max);
         let rate = replicas.iter().map(requests).sum();
-        let verdict = self.judge(job, &replicas, rate);
+        let verdict = self.hear_callers(job, self.judge(job, &replicas, rate));
         let over_target = verdict.0 == PromiseState::Broken && !replicas.is_empty();
         let verdict = self.weigh_evidence(job, promise, &replicas, verdict);
         let (state, mut reason) = allow_for_rate(verdict, promise, &replicas, rate);
@@ -133,6 +139,21 @@ impl<'a> Survey<'a> {
         }
         let ready = replicas.iter().filter(|replica| replica.is_ready()).count() as u32;
         Assessment { state: Some(state), reason, over_target, tail, rate, ready }
+    }
+
+    /// Callers can only make a state worse, since other clients may reach the replicas without a router.
+    fn hear_callers(
+        &self,
+        job: &Job,
+        (state, reason): (PromiseState, String),
+    ) -> (PromiseState, String) {
+        match self.callers_verdict(job) {
+            None => (state, reason),
+            Some((_, theirs)) if state == PromiseState::Broken => {
+                (state, format!("{reason}; {theirs}"))
+            }
+            Some((state, theirs)) => (state, format!("{theirs}; at its hosts, {reason}")),
+        }
     }
 
     /// Meeting a target at today's rate is not yet holding it at the promised one.
@@ -146,10 +167,16 @@ impl<'a> Survey<'a> {
         if state == PromiseState::Broken || replicas.is_empty() {
             return (state, reason);
         }
-        let (count, model) = (job.current.replicas, self.model(job));
+        // Until a canary serves, the promise rests on the old version alone.
+        let serves_alone = |old: &&Release| {
+            old.spec.template.promise.as_ref() == Some(promise)
+                && replicas.iter().all(|it| it.task.revision == old.revision)
+        };
+        let release = job.baseline().filter(serves_alone).unwrap_or(&job.current);
+        let (count, model) = (job.current.replicas.max(release.replicas), Model::of(release));
         let (rate, cores) = (even_rate(promise, count), Self::least_host(replicas.iter()));
         let is_supported = model.is_some_and(|model| model.supports(rate, cores));
-        let is_vouched = is_supported && job.vouched == Some(job.current.version);
+        let is_vouched = is_supported && job.vouched >= Some(release.version);
         if is_vouched && state != PromiseState::Probation {
             let needed = model.and_then(|model| model.cores(rate)).map_or(0.0, |cores| cores.low);
             let needed = |replica: &Replica| needed / Self::worth(replica.host);
@@ -172,7 +199,7 @@ impl<'a> Survey<'a> {
         if let Some(model) = model.filter(|model| !is_supported && is_ruled_out(model)) {
             return (PromiseState::Broken, self.out_of_reach([job.spec(); 2], model, count, cores));
         }
-        let mut reason = format!("{reason}; {}", self.proven_so_far(job, cores));
+        let mut reason = format!("{reason}; {}", self.proven_so_far(job, model, cores));
         match job.blocked.as_ref() {
             _ if !is_supported || is_vouched => {}
             Some(blocked) => reason += &format!("; it lacks the room for that: {blocked}"),
@@ -188,7 +215,8 @@ impl<'a> Survey<'a> {
         if count == 0 {
             let young = self.since(job.declared) < START_GRACE + job.spec().template.warmup
                 || job.current.untested;
-            let state = if young && job.failed_version.is_none() {
+            let state = if young && job.rollout != Rollout::Complete && job.failed_version.is_none()
+            {
                 PromiseState::Probation
             } else {
                 PromiseState::Broken
@@ -233,7 +261,10 @@ impl<'a> Survey<'a> {
             );
             return (PromiseState::Probation, reason);
         }
-        self.judge_slack(job, replicas)
+        match (self.judge_slack(job, replicas), self.piled_up(job, replicas)) {
+            ((PromiseState::Holding, _), Some(reason)) => (PromiseState::AtRisk, reason),
+            (verdict, _) => verdict,
+        }
     }
 
     /// Whether it may have served its probation before this server began to count its windows.
@@ -244,17 +275,15 @@ impl<'a> Survey<'a> {
 
     /// A server that has only just started has heard no host, and that says nothing of them.
     fn has_fallen_silent(&self, host: &Host) -> bool {
-        // A digest that echoes none of this server's beacons is dated at boot.
-        let was_heard = self.view(host).is_some_and(|view| view.not_before > Mono(0));
-        was_heard && self.fresh(host).is_none()
+        self.known_age(host).is_some() && self.fresh(host).is_none()
     }
 
     /// Says so if nothing is known of the requests that `replica` may be getting.
     fn unheard(&self, replica: &Replica) -> Option<String> {
         let Replica { task, host, measured } = replica;
         let cause = match measured {
-            Some((resident, _)) if is_blind(resident) => "its requests cannot be timed",
-            None if self.fresh(host).is_none() => "its host has not been heard for 3 s",
+            Some((resident, _)) if is_blind(resident) => "its requests cannot be timed".into(),
+            None => format!("its host {}", self.silence(host)?),
             _ => return None,
         };
         Some(format!("task {} on {} may be getting traffic, and {cause}", task.id, host.name()))
@@ -288,6 +317,8 @@ impl<'a> Survey<'a> {
             let reason = if is_doubted { "no request has been timed" } else { NO_REQUESTS };
             return (PromiseState::Unmeasured, reason.into());
         };
+        let now = self.ledger.stamp().steady;
+        let may_relapse = |it: &Replica| self.ledger.track(it.task).bouts.may_return(now);
         let is_suspect = |it: &Replica| it.doubt().is_some_and(|doubt| !doubt.is_unexplained());
         let shaky = replicas.iter().find(|it| it.budget() != BudgetState::Within || is_suspect(it));
         let (ready, wanted) = (replicas.len(), job.current.replicas as usize);
@@ -301,7 +332,7 @@ impl<'a> Survey<'a> {
             (_, Some(cause)) => {
                 (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {cause}"))
             }
-            _ if replicas.iter().any(|it| it.doubt() == Some(Doubt::Unknown)) => (
+            _ if replicas.iter().filter_map(Replica::doubt).any(|it| it != Doubt::Unread) => (
                 PromiseState::Unmeasured,
                 format!("by the requests that were seen, {}", describe(worst)),
             ),

@@ -11,25 +11,34 @@
 mod admit;
 mod assess;
 mod batch;
+mod budget;
+mod callee;
+mod callers;
+mod canary;
 mod capacity;
 mod census;
+mod endpoints;
+mod health;
+mod listed;
 mod measured;
 mod placement;
 mod prepared;
 mod reconcile;
 mod silence;
 mod tenure;
-mod withdrawal;
 
 pub use admit::Request;
 pub use assess::{Assessment, NO_REQUESTS};
 pub use batch::Dispatcher;
+pub use budget::{Budgets, Rations};
+pub use callers::CallerEvidence;
+pub use canary::{CanaryState, CanaryVerdict};
 pub use capacity::{Capacity, Limit, Range};
 pub use census::Census;
+pub use endpoints::Silences;
 pub use measured::{Fleet, Survey};
 pub use prepared::{Effort, Prepared};
 pub use tenure::Tenure;
-pub use withdrawal::Withdrawals;
 
 use rand::{SeedableRng, rngs::SmallRng};
 
@@ -37,12 +46,13 @@ use rand::{SeedableRng, rngs::SmallRng};
 #[derive(Clone, Debug)]
 pub struct Planner {
     rng: SmallRng,
-    sweep: reconcile::Sweep,
+    agenda: reconcile::Agenda,
 }
 
 impl Planner {
     /// The same seed and inputs give the same decisions.
     pub fn new(seed: u64) -> Self {
-        Self { rng: SmallRng::seed_from_u64(seed), sweep: reconcile::Sweep::default() }
+        Self { rng: SmallRng::seed_from_u64(seed), agenda: reconcile::Agenda::default() }
     }
 }
+pub use listed::Listed;

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use tailbound_ledger::{
-    Cause, Change, Command, Host, HostId, Job, Ledger, RequestKey, Steady, Transaction,
+    Cause, Change, Command, Host, HostId, Job, JobChange, Ledger, RequestKey, Steady, Transaction,
 };
-use tailbound_model::{JobName, MAX_MEASUREMENT_AGE, Mono, Resources, TaskId};
+use tailbound_model::{JobKey, MAX_MEASUREMENT_AGE, Mono, Resources, TaskId};
 
 use crate::{Planner, Request, Survey, placement::Urgency};
 
@@ -59,7 +59,7 @@ impl Request {
 pub struct Prepared {
     command: Command,
     measured: Mono,
-    name: JobName,
+    name: JobKey,
     before: Option<Job>,
     /// Absent if the command declares no version.
     version: Option<NewVersion>,
@@ -117,10 +117,13 @@ impl Planner {
 
 impl NewVersion {
     fn of(ledger: &Ledger, changes: &[Change]) -> Option<Self> {
-        let Change::Declare(declaration) = changes.first()? else { return None };
+        let Change::Job(JobChange::Declare(declaration)) = changes.first()? else { return None };
         let mut transaction = Transaction::new(ledger);
         for change in changes {
-            let (Change::Declare(_) | Change::Size { .. }) = change else { break };
+            let (Change::Job(JobChange::Declare(_)) | Change::Job(JobChange::Size { .. })) = change
+            else {
+                break;
+            };
             transaction.push(change.clone()).ok()?;
         }
         let declared = transaction.ledger();
@@ -128,14 +131,20 @@ impl NewVersion {
         let outgoing = declared
             .tasks_of(&job)
             .filter(|(task, host)| task.is_ready(host) && !job.is_current(task));
-        let asked = if declaration.cause == Cause::Submit { Urgency::New } else { Urgency::Owed };
+        let asked = if matches!(declaration.cause, Cause::Submit | Cause::Scale) {
+            Urgency::New
+        } else {
+            Urgency::Owed
+        };
         let urgency = asked.taking_over(&job, outgoing.map(|(task, _)| task));
 
         let mut claims = BTreeMap::new();
         for change in changes {
             let (host, holder) = match change {
-                Change::Grant(grant) => (ledger.host(grant.host), grant.inherits),
-                Change::Resize { task, .. } => (ledger.host(task.host), Some(task.task)),
+                Change::Job(JobChange::Grant(grant)) => (ledger.host(grant.host), grant.inherits),
+                Change::Job(JobChange::Resize { task, .. }) => {
+                    (ledger.host(task.host), Some(task.task))
+                }
                 _ => continue,
             };
             let held = holder.and_then(|task| host.tasks.get(&task));
@@ -185,12 +194,12 @@ impl Prepared {
         };
         for change in &mut command.changes {
             match change {
-                Change::Size { job, .. } => *job = id,
-                Change::Grant(grant) => {
+                Change::Job(JobChange::Size { job, .. }) => *job = id,
+                Change::Job(JobChange::Grant(grant)) => {
                     let age = age_now(grant.host, grant.measurement_age_ms, grant.inherits)?;
                     (grant.job, grant.measurement_age_ms) = (id, age);
                 }
-                Change::Resize { task, measurement_age_ms: age, .. } => {
+                Change::Job(JobChange::Resize { task, measurement_age_ms: age, .. }) => {
                     *age = age_now(task.host, *age, Some(task.task))?;
                 }
                 _ => {}

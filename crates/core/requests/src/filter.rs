@@ -1,11 +1,7 @@
 //! Which requests a job's `spans` filter leaves out, by a span's name or by what was asked for.
 
-use std::{
-    borrow::Cow,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use percent_encoding::percent_decode;
 use tailbound_model::SpanFilter;
 
 /// What a request is known by. Any part may be empty.
@@ -22,24 +18,11 @@ pub struct Names<'a> {
 }
 
 impl Names<'_> {
-    fn bare_path(&self) -> &[u8] {
+    pub(crate) fn bare_path(&self) -> &[u8] {
         let path = self.path.split(|&byte| byte == b'?').next().unwrap_or_default();
         // A client may name the host too, as it does to a proxy.
         let absolute = path.strip_prefix(b"http://").or(path.strip_prefix(b"https://"));
         absolute.map_or(path, |rest| memchr::memchr(b'/', rest).map_or(b"/", |at| &rest[at..]))
-    }
-
-    /// A hash of its path, or 0 if it has none. A request and its span have the same, although some
-    /// SDKs undo its escapes.
-    pub fn path_hash(&self) -> u32 {
-        hash(0, &Cow::from(percent_decode(self.bare_path())))
-    }
-
-    /// A hash that is the same for requests that differ only in the identifiers in their paths.
-    pub(crate) fn kind_hash(&self) -> u32 {
-        let parts = self.bare_path().split(|&byte| byte == b'/');
-        let fixed = parts.filter(|part| !part.iter().any(u8::is_ascii_digit));
-        fixed.chain([self.name, self.method]).fold(0, hash)
     }
 }
 
@@ -55,18 +38,19 @@ pub enum Verdict {
     Counts,
     /// `exclude` names it.
     Excluded,
-    /// `include` does not name it, though it may name its span.
+    /// `include` does not name it.
     Unlisted,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Pattern {
     text: String,
     has_matched: AtomicBool,
+    has_matched_at_port: AtomicBool,
 }
 
 impl Pattern {
-    fn matches(&self, names: &Names<'_>) -> bool {
+    fn matches(&self, names: &Names<'_>, at_port: bool) -> bool {
         let pattern = self.text.as_bytes();
         let after_method = pattern.strip_prefix(names.method).and_then(|it| it.strip_prefix(b" "));
         let fits_path = |path: &[u8]| {
@@ -77,16 +61,23 @@ impl Pattern {
                     .strip_prefix(b"/")
                     .is_some_and(|name| pattern.contains(&b'/') && fits(pattern, name))
         };
-        let matches =
-            fits(pattern, names.name) || fits_path(names.bare_path()) || fits_path(names.route);
-        if matches && !self.has_matched.load(Relaxed) {
-            self.has_matched.store(true, Relaxed);
+        let matches = fits(pattern, names.name)
+            || fits_path(names.bare_path())
+            || fits_path(names.route)
+            || names.route.is_empty() && self.is_route_of(names);
+        // In this order, a match at the port is never taken for a span's alone.
+        for flag in
+            at_port.then_some(&self.has_matched_at_port).into_iter().chain([&self.has_matched])
+        {
+            if matches && !flag.load(Relaxed) {
+                flag.store(true, Relaxed);
+            }
         }
         matches
     }
 
-    /// Whether it is a route, such as `GET /users/:id`, that this request's span may have.
-    fn may_be_route_of(&self, names: &Names<'_>) -> bool {
+    /// Whether it is a route, such as `GET /users/:id`, whose blanks this request's path fills.
+    fn is_route_of(&self, names: &Names<'_>) -> bool {
         let pattern = self.text.as_bytes();
         let after_method = pattern.strip_prefix(names.method).and_then(|it| it.strip_prefix(b" "));
         let mut parts = names.bare_path().split(|&byte| byte == b'/');
@@ -113,11 +104,39 @@ fn is_wide(part: &[u8]) -> bool {
     is_blank(part) && (starts || ends)
 }
 
+/// Splits a blank from the text that follows it in its part, as in `{id}:cancel` or `:name.json`.
+fn split_blank(part: &[u8]) -> (&[u8], &[u8]) {
+    let mut depth = 0;
+    let mut closes = |byte: &u8| {
+        depth += i32::from(b"{<".contains(byte)) - i32::from(b"}>".contains(byte));
+        depth == 0
+    };
+    let end = match part[0] {
+        b'{' | b'<' => part.iter().position(&mut closes),
+        _ => part[1..].iter().position(|byte| b".:".contains(byte)),
+    };
+    part.split_at(end.map_or(part.len(), |at| at + 1))
+}
+
 fn fills(wanted: &[u8], part: &[u8]) -> bool {
-    if wanted.starts_with(b"<int:") || wanted.ends_with(b":int}") {
-        return part.iter().any(u8::is_ascii_digit);
+    if !is_blank(wanted) {
+        return fits(wanted, part);
     }
-    is_blank(wanted) || fits(wanted, part)
+    let (blank, ending) = split_blank(wanted);
+    let is_number = blank.starts_with(b"<int:") || blank.ends_with(b":int}");
+    let longest = if is_number {
+        part.iter().take_while(|it| it.is_ascii_digit()).count()
+    } else {
+        part.len()
+    };
+    // After one separator another blank may follow, as in `{name}.{kind}`.
+    let follows = |rest: &[u8]| match ending {
+        [separator, next @ ..] if is_blank(next) => {
+            rest.strip_prefix(&[*separator]).is_some_and(|rest| fills(next, rest))
+        }
+        _ => fits(ending, rest),
+    };
+    (1..=longest).rev().any(|at| follows(&part[at..]))
 }
 
 fn fits(pattern: &[u8], text: &[u8]) -> bool {
@@ -129,15 +148,17 @@ fn fits(pattern: &[u8], text: &[u8]) -> bool {
 pub struct Patterns {
     include: Vec<Pattern>,
     exclude: Vec<Pattern>,
+    /// The routes of the requests that count.
+    pub routes: crate::RouteNames,
 }
 
 impl Patterns {
     /// Those of `filter`.
     pub fn new(filter: &SpanFilter) -> Self {
-        let pattern = |text: &String| Pattern { text: text.clone(), has_matched: false.into() };
+        let pattern = |text: &String| Pattern { text: text.clone(), ..Pattern::default() };
         let [include, exclude] =
             [&filter.include, &filter.exclude].map(|all| all.iter().map(pattern).collect());
-        Self { include, exclude }
+        Self { include, exclude, ..Self::default() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -146,8 +167,17 @@ impl Patterns {
 
     /// Exclusion wins.
     pub fn verdict(&self, names: &Names<'_>) -> Verdict {
+        self.judge(names, false)
+    }
+
+    /// Whether a request that was read at a port counts.
+    pub(crate) fn counts_at_port(&self, names: &Names<'_>) -> bool {
+        self.judge(names, true) == Verdict::Counts
+    }
+
+    fn judge(&self, names: &Names<'_>, at_port: bool) -> Verdict {
         // Every pattern is tried, so that none is reported for matching nothing.
-        let any = |all: &[Pattern]| all.iter().filter(|it| it.matches(names)).count() > 0;
+        let any = |all: &[Pattern]| all.iter().filter(|it| it.matches(names, at_port)).count() > 0;
         match (any(&self.exclude), any(&self.include) || self.include.is_empty()) {
             (true, _) => Verdict::Excluded,
             (false, true) => Verdict::Counts,
@@ -155,10 +185,11 @@ impl Patterns {
         }
     }
 
-    /// A hash of the first route among them that a request's span may have, or 0.
-    pub(crate) fn route_hash(&self, names: &Names<'_>) -> u32 {
-        let route = self.exclude.iter().chain(&self.include).find(|it| it.may_be_route_of(names));
-        route.map_or(0, |route| hash(hash(1, route.text.as_bytes()), names.method))
+    /// The patterns that have matched spans, and no request at a port.
+    pub fn of_spans_alone(&self) -> impl Iterator<Item = &str> {
+        let is_alone =
+            |it: &&Pattern| it.has_matched.load(Relaxed) && !it.has_matched_at_port.load(Relaxed);
+        self.include.iter().chain(&self.exclude).filter(is_alone).map(|it| it.text.as_str())
     }
 
     /// The patterns that have matched nothing yet.
@@ -206,31 +237,45 @@ mod tests {
     }
 
     #[test]
-    fn requests_that_differ_in_an_identifier_are_of_one_kind() {
-        let [one, two, other] = ["/users/1/feed", "/users/22/feed?x", "/users/1/cart"].map(get);
-        assert!(one.kind_hash() == two.kind_hash() && one.kind_hash() != other.kind_hash());
-        assert_ne!(one.path_hash(), two.path_hash());
-    }
-
-    #[test]
-    fn a_path_is_the_same_with_escapes_or_after_its_host() {
-        for path in ["/ann%20lee", "http://web:80/ann%20lee?a"] {
-            assert_eq!(get(path).path_hash(), get("/ann lee").path_hash());
-        }
+    fn a_path_may_follow_its_host() {
         assert_eq!(patterns(&[], &["/poll"]).verdict(&get("http://web/poll")), Verdict::Excluded);
     }
 
     #[test]
-    fn a_request_may_have_a_route_whose_blanks_it_fills() {
+    fn a_route_matches_the_paths_that_fill_its_blanks() {
+        let fits = |route, path| patterns(&[route], &[]).counts_at_port(&get(path));
         for route in ["GET /users/<name>", "/users/:id", "/users/{id}", "/:kind/an*"] {
-            let filter = patterns(&["/users/*"], &[route]);
-            let fits =
-                ["/users/ann?a", "/users", "/carts/bob"].map(|it| filter.route_hash(&get(it)) != 0);
-            assert_eq!(fits, [true, false, false], "{route}");
+            let paths = ["/users/ann?a", "/users", "/users/", "/carts/bob"];
+            assert_eq!(paths.map(|it| fits(route, it)), [true, false, false, false], "{route}");
         }
-        assert_eq!(
-            patterns(&["/users/:id", "POST /:a/b/c"], &[]).route_hash(&get("/users/b/c")),
-            0
-        );
+        assert!(!fits("/users/:id", "/users/b/c") && !fits("POST /:a/b/c", "/users/b/c"));
+        assert!(fits("/jobs/<int:id>", "/jobs/12") && !fits("/jobs/<int:id>", "/jobs/v2"));
+        for blank in ["<path:name>", "{name:path}", "{*name}", "{name...}", "*name", ":name+"] {
+            let filter = patterns(&[&format!("GET /files/{blank}")], &[]);
+            assert!(filter.counts_at_port(&get("/files/c/d/e")), "{blank}");
+        }
+    }
+
+    #[test]
+    fn text_after_a_blank_must_match_too() {
+        let fits = |route: &str, path| patterns(&[route], &[]).counts_at_port(&get(path));
+        for blank in ["{id}", "<id>", "<int:id>", ":id"] {
+            let (verb, file) = (format!("/orders/{blank}:quote"), format!("/orders/{blank}.json"));
+            assert!(fits(&verb, "/orders/7:quote") && fits(&file, "/orders/7.json"), "{blank}");
+            for other in ["/orders/7:pay", "/orders/7", "/orders/:quote", "/orders/.json"] {
+                assert!(!fits(&verb, other) && !fits(&file, other), "{blank} {other}");
+            }
+        }
+        assert!(fits("/files/{name}.{kind}", "/files/a.txt"));
+        assert!(fits("/files/:name.:kind", "/files/a.txt"));
+        assert!(!fits("/files/{name}.{kind}", "/files/purge"));
+    }
+
+    #[test]
+    fn a_pattern_that_names_only_spans_is_known_as_that() {
+        let filter = patterns(&[], &["report", "/poll"]);
+        filter.verdict(&Names { name: b"report", ..get("/poll") });
+        filter.counts_at_port(&get("/poll"));
+        assert!(filter.of_spans_alone().eq(["report"]));
     }
 }

@@ -31,6 +31,24 @@ pub struct Clocks {
     pub fleet: Duration,
 }
 
+impl Clocks {
+    /// The wall clock's reading at an earlier moment.
+    pub(crate) fn wall_of(self, at: Mono) -> Duration {
+        self.wall.saturating_sub(self.now.since(at))
+    }
+
+    /// The window that an earlier moment fell in.
+    pub(crate) fn second_of(self, at: Mono) -> u64 {
+        in_phase(self.fleet, self.wall).saturating_sub(self.now.since(at)).as_secs()
+    }
+
+    /// The moment at which a span ended, or this one if its clock is ahead or cannot be trusted.
+    pub(crate) fn moment_of(self, unix_nanos: u64) -> Mono {
+        let age = self.wall.saturating_sub(Duration::from_nanos(unix_nanos));
+        if age <= MAX_BEHIND { self.now - age } else { self.now }
+    }
+}
+
 /// Spans that ended close together, within one window.
 #[derive(Clone, Debug)]
 pub struct Piece {
@@ -63,11 +81,22 @@ impl Intake {
         clocks: Clocks,
         spans: impl Iterator<Item = (Duration, Duration, bool)>,
     ) {
+        let spans = spans.map(|(end, duration, failed)| (end, (duration, failed)));
+        self.record_with(clocks, spans, |recorder, it| recorder.record(it.0, it.1));
+    }
+
+    /// Likewise for anything that has an end on the wall clock, and that `record` can record.
+    pub(crate) fn record_with<T>(
+        &mut self,
+        clocks: Clocks,
+        spans: impl Iterator<Item = (Duration, T)>,
+        record: impl Fn(&mut Recorder, T),
+    ) {
         let Clocks { now, wall, fleet } = clocks;
         let fleet = in_phase(fleet, wall);
         let believable = wall.saturating_sub(MAX_BEHIND)..=wall + MAX_AHEAD;
         let mut spans = spans.peekable();
-        while let Some((own_end, duration, failed)) = spans.next() {
+        while let Some((own_end, span)) = spans.next() {
             let believed = believable.contains(&own_end);
             let end = if believed { (own_end + fleet).saturating_sub(wall) } else { fleet };
             let slice = SLICE.as_nanos() as u32;
@@ -83,9 +112,9 @@ impl Intake {
                 let at = now + middle.saturating_sub(fleet) - fleet.saturating_sub(middle);
                 (at, Recorder::new(&self.targets))
             });
-            recorder.record(duration, failed);
-            while let Some((_, duration, failed)) = spans.next_if(|span| alike.contains(&span.0)) {
-                recorder.record(duration, failed);
+            record(recorder, span);
+            while let Some((_, span)) = spans.next_if(|span| alike.contains(&span.0)) {
+                record(recorder, span);
             }
         }
     }

@@ -1,30 +1,32 @@
-//! One record for each request, from its arrival at the host to its answer: good, late or failed.
+//! One record for each request, from its arrival at the host to its answer. For each target it is good,
+//! late, failed or unknown.
 //!
 //! ```text
 //!   packets --> Segment --> Ports --> Exchange --+
-//!                          (protocol)            +--> Join --> Records
+//!                          (protocol)            +--> Meter --> Records
 //!   spans ---------------------------------------+
 //! ```
 //!
 //! [`Ports`] follows a task's connections, and reads HTTP, gRPC, Redis, memcached and PostgreSQL. It
-//! times anything else, and TLS, by whose turn it is to speak. [`Join`] adds what the spans know, and
-//! says where both fall short. `queues` estimates waits from samples, for a host that may not read
-//! packets, and as a hint of which resource is short.
+//! times anything else, and TLS, by whose turn it is to speak. [`Meter`] counts a task's requests by one
+//! of the two series, and checks that count against the other. `queues` estimates waits from samples, for
+//! a task that is timed by its spans, and as a hint of which resource is short.
 
 mod derived;
 mod filter;
 mod intake;
-mod join;
+mod meter;
 mod port;
 mod protocol;
 mod queues;
-mod workers;
+mod routes;
 
 pub use derived::Calm;
 pub use filter::{Names, Patterns, Verdict, is_grpc_failure, is_http_failure};
 pub use intake::{Clocks, Intake, Piece};
-pub use join::{Join, Records, Role, Sampler, Span, Watch};
+pub use meter::{Meter, Records, Role, Span, Status, Unknown};
 pub use port::{
     CHECK_HOP_LIMIT, Exchange, Legacy, Limits, Outcome, Ports, Segment, Sight, Traffic,
 };
 pub use queues::{AcceptQueue, CLOSE_WAIT, LinkQueue, reply_wait, run_queue_wait};
+pub use routes::{RouteBook, RouteCounter, RouteId, RouteNames};

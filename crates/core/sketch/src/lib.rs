@@ -8,12 +8,14 @@
 mod bucket;
 mod histogram;
 mod recorder;
+mod routes;
 mod series;
 mod summary;
 
 pub use bucket::{Bucket, SCALE};
 pub use histogram::Histogram;
 pub use recorder::Recorder;
+pub use routes::{MAX_ROUTES, OTHER_ROUTES, RouteRequests, Routes, Suspects};
 pub use series::{Series, SeriesSum, Source, Which};
 pub use summary::{MAX_TALLIES, Summary, Tally};
 

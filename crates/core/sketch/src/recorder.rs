@@ -37,6 +37,29 @@ impl Recorder {
     /// Counts `count` requests that were all alike.
     #[inline]
     pub fn record_many(&mut self, duration: Duration, failed: bool, count: u64) {
+        self.add_judged(duration, failed, count, |target| Some(duration > target));
+    }
+
+    /// Counts one request whose duration is not known exactly. `is_over` says whether it took longer
+    /// than a target's latency. A target of which that is not known does not judge it.
+    #[inline]
+    pub fn record_by(
+        &mut self,
+        duration: Duration,
+        failed: bool,
+        is_over: impl Fn(Duration) -> Option<bool>,
+    ) {
+        self.add_judged(duration, failed, 1, is_over);
+    }
+
+    #[inline]
+    fn add_judged(
+        &mut self,
+        duration: Duration,
+        failed: bool,
+        count: u64,
+        is_over: impl Fn(Duration) -> Option<bool>,
+    ) {
         if count == 0 {
             return;
         }
@@ -49,7 +72,7 @@ impl Recorder {
         totals.sum_nanos = totals.sum_nanos.saturating_add(nanos.saturating_mul(count));
         totals.max_nanos = totals.max_nanos.max(nanos);
         for tally in &mut totals.tallies {
-            let over = duration > tally.target.latency;
+            let Some(over) = is_over(tally.target.latency) else { continue };
             add_if(&mut tally.judged, true);
             add_if(&mut tally.over, over);
             add_if(&mut tally.missed, over || failed);
@@ -60,7 +83,11 @@ impl Recorder {
     /// Adds the requests of `summary`, which keep the verdicts they were given.
     pub fn merge(&mut self, summary: &Summary) {
         self.totals.merge_totals(summary);
-        summary.histogram.buckets().for_each(|(bucket, count)| self.add(bucket, count));
+        let Some(short) = summary.histogram.short() else {
+            return summary.histogram.buckets().for_each(|(bucket, count)| self.add(bucket, count));
+        };
+        self.reach(Bucket(short.first), Bucket::of(summary.max_nanos));
+        short.add_to(&mut self.counts[usize::from(short.first - self.first)..]);
     }
 
     /// How many requests so far.
@@ -75,8 +102,8 @@ impl Recorder {
 
     /// Packs what has been recorded so far.
     pub fn summary(&self) -> Summary {
-        let buckets = (self.first..).map(Bucket).zip(self.counts.iter().copied());
-        Summary { histogram: Histogram::pack(buckets), ..self.totals.clone() }
+        let histogram = Histogram::pack(Bucket(self.first), &self.counts);
+        Summary { histogram, ..self.totals.clone() }
     }
 
     /// Packs what has been recorded and starts again, keeping the targets and the memory.
@@ -96,6 +123,17 @@ impl Recorder {
         }
         let total = &mut self.counts[usize::from(slot - self.first)];
         *total = total.saturating_add(count);
+    }
+
+    /// Makes room for the buckets from `low` to `high`.
+    #[inline]
+    fn reach(&mut self, low: Bucket, high: Bucket) {
+        if self.counts.is_empty() {
+            self.first = low.0.saturating_sub(SPARE_BUCKETS / 2);
+            self.counts.resize((high.0 - self.first + SPARE_BUCKETS / 2).into(), 0);
+        }
+        self.add(low, 0);
+        self.add(high, 0);
     }
 
     #[cold]

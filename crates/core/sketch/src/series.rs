@@ -1,6 +1,6 @@
 //! A job's requests beside its spans.
 //!
-//! A request is timed at the port where that can be told, and else by its span. Where every request
+//! A task's requests are counted at its port where that can be read, and else by its spans. Where every request
 //! was timed by its span, the two series are the same, and only one is kept, sent and merged.
 
 use serde::{Deserialize, Serialize};
@@ -98,7 +98,7 @@ impl Series {
         self.at_port.min(self.requests.count())
     }
 
-    /// How many requests count as good or not at all, and may have missed unseen.
+    /// How many requests may have missed unseen, whether or not they are counted.
     pub fn unread(&self) -> u64 {
         self.unread
     }

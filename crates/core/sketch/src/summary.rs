@@ -15,7 +15,8 @@ pub const MAX_TALLIES: usize = 1024;
 pub struct Tally {
     /// What the requests were judged against.
     pub target: Target,
-    /// How many were. Fewer than the summary's count if the promise changed meanwhile.
+    /// How many were. Fewer than the summary's count if the promise changed meanwhile, or if it is
+    /// unknown whether some met the target.
     pub judged: u64,
     /// Those that took longer than the target, whether or not they failed.
     pub over: u64,
@@ -27,6 +28,18 @@ impl Tally {
     /// Whether the judged requests break the target.
     pub fn is_breach(&self) -> bool {
         self.target.quantile.is_over(self.missed, self.judged)
+    }
+
+    /// Adds itself to the tally of the same target, in a list that only this method has built.
+    pub fn add_to(&self, tallies: &mut Box<[Self]>) {
+        match tallies.binary_search_by_key(&self.key(), Tally::key) {
+            Ok(at) => tallies[at] = tallies[at].plus(self),
+            Err(at) => {
+                let (before, after) = tallies.split_at(at);
+                let all = before.iter().chain([self]).chain(after);
+                *tallies = all.take(MAX_TALLIES).copied().collect();
+            }
+        }
     }
 
     fn plus(self, other: &Self) -> Self {
@@ -112,7 +125,13 @@ impl Summary {
         alike.fold(Tally { target, judged: 0, over: 0, missed: 0 }, Tally::plus)
     }
 
-    /// Whether any target is broken by the requests that were promised it.
+    /// The most requests that were promised a `tally`'s target, if so many of all are `unread`. A
+    /// breach is certain only if its misses are too many even among these.
+    pub fn promised(&self, tally: &Tally, unread: u64) -> u64 {
+        tally.judged.saturating_add(unread).min(self.count)
+    }
+
+    /// Whether any target is broken by the requests that were judged against it.
     pub fn is_breach(&self) -> bool {
         self.tallies.iter().any(Tally::is_breach)
     }
@@ -129,7 +148,7 @@ impl Summary {
             let chosen = |it: &&Tally| quantile.is_none_or(|only| it.target.quantile == only);
             self.tallies.iter().filter(chosen).map(of).fold(0, u64::saturating_add)
         };
-        let is_one_at_a_time = sum(|it| it.judged, None) <= self.count;
+        let is_one_at_a_time = sum(|it| it.judged, None) == self.count;
         let groups =
             self.tallies.iter().map(|it| (!is_one_at_a_time).then_some(it.target.quantile));
         let groups = std::collections::BTreeSet::from_iter(groups).into_iter();
@@ -152,14 +171,7 @@ impl Summary {
     }
 
     pub(crate) fn merge_tally(&mut self, theirs: &Tally) {
-        match self.tallies.binary_search_by_key(&theirs.key(), Tally::key) {
-            Ok(at) => self.tallies[at] = self.tallies[at].plus(theirs),
-            Err(at) => {
-                let (before, after) = self.tallies.split_at(at);
-                let all = before.iter().chain([theirs]).chain(after);
-                self.tallies = all.take(MAX_TALLIES).copied().collect();
-            }
-        }
+        theirs.add_to(&mut self.tallies);
     }
 
     fn check(&self) -> Result<(), Malformed> {
@@ -167,8 +179,7 @@ impl Summary {
         {
             return Err(Malformed::Targets);
         }
-        let (count, top) = (self.histogram.buckets())
-            .fold((0u64, Bucket::UNDERFLOW), |(sum, _), (top, n)| (sum.saturating_add(n), top));
+        let (count, top) = self.histogram.extent();
         let consistent = count == self.count
             && top == Bucket::of(self.max_nanos)
             && self.errors <= count

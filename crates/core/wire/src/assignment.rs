@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{
-    Incarnation, JobId, JobName, Millicores, Resource, Secret, Target, TaskId, Template, Version,
+    Incarnation, JobId, JobKey, Millicores, Resource, Secret, Target, TaskId, Template, Version,
 };
 
 /// Everything that one host should hold. A task that is not listed must not run.
@@ -15,6 +15,10 @@ pub struct Assignment {
     /// The agent start that it is meant for. Only the entry that registered that start, or a later
     /// one, can name it, so a starting agent's first assignment is never stale.
     pub incarnation: Incarnation,
+    /// Changes when the servers no longer trust what the host has told them. It then reports every
+    /// task again, and its strays.
+    #[serde(default)]
+    pub roll_call: u64,
     /// A task stays listed until its end is committed.
     #[serde(with = "crate::shared_tasks")]
     pub tasks: BTreeMap<TaskId, TaskAssignment>,
@@ -22,6 +26,31 @@ pub struct Assignment {
     pub removals: Vec<crate::VolumeId>,
     /// The folders that were moved off the host, and that it is to count.
     pub sources: Vec<crate::VolumeId>,
+    /// Whether to freeze all best-effort work for a few seconds, to see whether the host is slow without it.
+    #[serde(default)]
+    pub freeze_batch: bool,
+}
+
+/// A change to an assignment's tasks alone.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Amendment {
+    /// The assignment that it applies to.
+    pub base: Version,
+    /// The one that it makes.
+    pub version: Version,
+    /// The tasks that are new or different.
+    pub changed: BTreeMap<TaskId, TaskAssignment>,
+    /// Those that have gone.
+    pub removed: Vec<TaskId>,
+}
+
+impl Assignment {
+    /// Applies an amendment whose base is this assignment.
+    pub fn amend(&mut self, amendment: Amendment) {
+        self.version = amendment.version;
+        amendment.removed.iter().for_each(|id| drop(self.tasks.remove(id)));
+        self.tasks.extend(amendment.changed);
+    }
 }
 
 /// One task on a host.
@@ -30,7 +59,7 @@ pub struct TaskAssignment {
     /// The job that it belongs to.
     pub job: JobId,
     /// That job's name.
-    pub job_name: JobName,
+    pub job_name: JobKey,
     /// Its position in the job, from 0.
     pub index: u32,
     /// The job's number of replicas or tasks.
@@ -58,9 +87,19 @@ pub struct TaskAssignment {
     pub priors: Vec<Prior>,
     /// For a reserved task: the tightest promise that waits for it.
     pub reliance: Option<Reliance>,
-    /// For a guaranteed task: the promised jobs on this host that wait for its own.
+    /// For a guaranteed task: the jobs whose breaches do not hold back its start, since they wait for
+    /// its own or it cannot make them worse.
     #[serde(default)]
-    pub callers: Vec<JobId>,
+    pub despite: Vec<JobId>,
+    /// The values of the template's secret files, by path. A host never stores them.
+    #[serde(default)]
+    pub secret_files: BTreeMap<String, Secret>,
+    /// The run of its job that a batch task belongs to, from 1.
+    #[serde(default)]
+    pub run: u32,
+    /// For a best-effort task: the CPU that it counts against its team's share.
+    #[serde(default)]
+    pub share: Millicores,
 }
 
 /// A promise that waits for another job.
@@ -92,4 +131,8 @@ pub enum Desired {
     Run,
     /// End it, and report once nothing of it is left. A task that never started is reported at once.
     Stop,
+    /// Start it once a task of its job has ended here, in that one's room.
+    Standby,
+    /// A standby that is to stop, unless it has been given its room already.
+    Recalled,
 }

@@ -44,12 +44,37 @@ pub struct Digest {
     pub workers: Vec<(TaskId, u16)>,
     /// Those that are to serve requests at the ports that they were given, and have yet to listen on one.
     pub closed: Vec<TaskId>,
+    /// Those of which no answer has been seen to succeed, at a port or by a span.
+    #[serde(default)]
+    pub unverified: Vec<TaskId>,
     /// The best-effort jobs that use the most, and any that are throttled.
     pub batch: Vec<BatchUse>,
     /// What to know about its jobs' figures. Each is repeated for as long as it is true.
     pub remarks: Vec<Remark>,
     /// Whom its committed tasks call. Only one digest in ten or so has them, and the rest none.
     pub calls: Vec<Calls>,
+    /// Counts the digests of this agent start, so that a gap shows whether the host was measuring meanwhile.
+    #[serde(default)]
+    pub number: u32,
+    /// How its services' replies have fared on the network, if enough were sent to other machines.
+    #[serde(default)]
+    pub delivery: Option<Delivery>,
+    /// The part of `other_cpu` that its router has lately used. The feed sets it.
+    #[serde(default)]
+    pub router_cpu: Millicores,
+}
+
+/// What a host's kernel had to send again to its services' clients, in the last few seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The client machines that were sent enough to tell.
+    pub clients: u16,
+    /// Those of them on whose connections packets are being lost.
+    pub lossy: u16,
+    /// How many of every thousand packets were sent again.
+    pub resent_per_mille: u16,
+    /// Stands for the address of the client that was sent the most.
+    pub busiest: u32,
 }
 
 /// How far a host's knowledge of its tasks lags behind its measurements.
@@ -94,9 +119,13 @@ impl Digest {
             residents: Vec::new(),
             workers: Vec::new(),
             closed: Vec::new(),
+            unverified: Vec::new(),
             batch: Vec::new(),
             remarks: Vec::new(),
             calls: Vec::new(),
+            number: 0,
+            delivery: None,
+            router_cpu: Millicores(0),
         }
     }
 }

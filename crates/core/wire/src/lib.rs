@@ -6,21 +6,34 @@
 
 mod absence;
 mod assignment;
+mod budget;
+mod callee;
+mod callers;
 mod digest;
+mod exec;
 mod load_test;
 mod protection;
 mod report;
+mod routes;
 pub mod shared_tasks;
 mod timing;
 mod user;
 mod volume;
 
 pub use absence::{Absence, Absences};
-pub use assignment::{Assignment, Desired, Prior, Reliance, TaskAssignment};
-pub use digest::{BatchUse, Digest, Resident, Tail, Throttle, Unwatched, Work};
+pub use assignment::{Amendment, Assignment, Desired, Prior, Reliance, TaskAssignment};
+pub use budget::Budget;
+pub use callee::{Callee, Endpoint};
+pub use callers::{CallCounts, CallReport, CallStats, Caller, CallerId, MAX_NAMED_CALLERS, Reach};
+pub use digest::{BatchUse, Delivery, Digest, Resident, Tail, Throttle, Unwatched, Work};
+pub use exec::{ExecInput, ExecProgress, ExecQuery, ExecStep, Terminal};
 pub use load_test::{TestEnd, TestOrder, TestResult};
 pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
-pub use report::{Ending, Harm, Hello, Notice, NoticeKind, Phase, Report, TaskStatus};
+pub use report::{
+    Alive, CpuTime, Ending, Harm, Hello, NO_USERS, Notice, NoticeKind, Phase, Report,
+    SECRETS_WITHOUT_ROOT, Strays, TaskStatus,
+};
+pub use routes::RouteTable;
 pub use timing::{Calls, Caveat, Doubt, Remark};
 pub use user::UserNumber;
-pub use volume::{Contents, Count, Holdings, Inventory, Source, VolumeId, VolumeUse};
+pub use volume::{Checksum, Checksums, Holdings, Source, VolumeId, VolumeUse};

@@ -3,7 +3,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, Incarnation, JobId, Resource, Resources, TaskId};
+use tailbound_model::{HostName, Incarnation, JobId, Resource, Resources, TaskId, Version};
+
+/// The entry of [`Hello::missing_controls`] for an agent without root.
+pub const NO_USERS: &str = "a user for each job (tasks can read the agent's keys)";
+
+/// The label by which a join token lets such a host have secrets.
+pub const SECRETS_WITHOUT_ROOT: (&str, &str) = ("secrets", "without-root");
 
 /// An agent's introduction, repeated until an assignment names its incarnation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +31,33 @@ pub struct Hello {
     /// Whether a hypervisor's own threads serve its disk, and so may keep its network waiting.
     #[serde(default)]
     pub virtio: bool,
+    /// The replicas whose main processes live. A hello is held back until its agent knows them.
+    #[serde(default)]
+    pub alive: Option<BTreeMap<TaskId, Alive>>,
+    /// The latest cluster version that its agent knows.
+    #[serde(default)]
+    pub version: u32,
+    /// The UDP port at which its router says whose a task's port is.
+    #[serde(default)]
+    pub router_port: u16,
+}
+
+/// A replica's main process, as an agent finds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alive {
+    /// As in [`Phase::Running`].
+    pub pid: Option<u32>,
+    /// Whether it may get traffic.
+    pub ready: bool,
+}
+
+/// The tasks that still have a process on a host, though its assignment does not name them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Strays {
+    /// That assignment.
+    pub under: Version,
+    /// How many they are.
+    pub count: u32,
 }
 
 /// Changes on a host that the servers have not confirmed yet.
@@ -43,6 +76,29 @@ pub struct Report {
     pub tasks: Vec<TaskStatus>,
     /// Each with the `sequence` of the first report that carried it, so that it is logged once.
     pub notices: Vec<(u64, Notice)>,
+    /// Present after a roll call, and when their number has changed.
+    #[serde(default)]
+    pub strays: Option<Strays>,
+    /// In order of task and launch.
+    #[serde(default)]
+    pub cpu_times: Vec<CpuTime>,
+}
+
+/// All the CPU time that one launch of a best-effort task has used. The ledger counts only what is more
+/// than it has heard before, so neither a repeat nor a new start of the agent counts anything twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CpuTime {
+    /// The task.
+    pub task: TaskId,
+    /// Rises each time that its host starts it again.
+    pub launch: u32,
+    /// By the kernel's counter.
+    pub micros: u64,
+}
+
+impl CpuTime {
+    /// A host tells of a launch when it ends, and this often while it runs.
+    pub const INTERVAL: std::time::Duration = std::time::Duration::from_secs(60);
 }
 
 /// What a host knows of one task.
@@ -85,6 +141,8 @@ pub enum Phase {
     },
     /// Final: nothing of the task is left on the host.
     Ended(Ending),
+    /// It has no process, whatever was said of it before, and its host is about to start one.
+    Starting,
 }
 
 /// Why a task ended.
@@ -98,6 +156,13 @@ pub enum Ending {
     Stopped,
     /// The host removed best-effort work, or lost track of it. It is queued again at no cost.
     Evicted(String),
+}
+
+impl Ending {
+    /// Whether a standby may start in the task's room. Otherwise that room is wanted back.
+    pub fn passes_room_on(&self) -> bool {
+        matches!(self, Self::Succeeded | Self::Failed(_))
+    }
 }
 
 /// Something that a host did or saw, kept for `tailbound why`.
@@ -124,16 +189,14 @@ pub enum NoticeKind {
     Harm(Harm),
     /// A task's spans were rejected, or look sampled.
     BadSpans,
-    /// What `Holdings` was in logs of disk format 2.
-    Volumes(Box<crate::Inventory>),
     /// The shaping of the host's link was undone, or cannot be changed.
     Shaping,
     /// A load test ended.
     LoadTested(Box<crate::TestResult>),
     /// These are the volumes on its disk now.
     Holdings(Box<crate::Holdings>),
-    /// One of the assignment's `sources` holds this much.
-    Counted(Box<(crate::VolumeId, crate::Count)>),
+    /// It has read this folder, which was moved off it.
+    SourceRead(Box<(crate::VolumeId, crate::Source)>),
 }
 
 /// A best-effort job was shown to hurt a service.

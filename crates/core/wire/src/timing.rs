@@ -11,12 +11,8 @@ use tailbound_model::{JobId, TaskId};
 pub enum Doubt {
     /// Data arrives at its port, and neither replies nor spans have followed for seconds.
     Unanswered,
-    /// It is timed by its spans, and a wait for a worker before them is likely.
-    Saturated,
-    /// Connections keep waiting past the target for a reply, and may or may not carry requests.
+    /// It is timed by its spans, and its port shows more requests waiting past the target or failing.
     Overdue,
-    /// Its port cannot be timed, and its tail is nearer the target than samples can resolve.
-    TooClose,
     /// Its requests share connections that cannot be read, and it sends no spans.
     Shared,
     /// Packets at its ports were lost, or there are too many connections to follow.
@@ -25,16 +21,20 @@ pub enum Doubt {
     NoPackets,
     /// It is busy and sends no spans, and nothing arrives at its ports.
     Unseen,
-    /// Many of its encrypted replies have no span to say whether they were errors.
+    /// More of its encrypted replies than its promise allows to fail have no span to say whether they were errors.
     Untraced,
-    /// Its replies are encrypted, and many now have one small size that they did not have before.
-    RepliesChanged,
     /// Its replies cannot be read and it sends no spans, so its times are known and its errors are not.
     Unread,
     /// It could not be seen what became of more of its requests than its promise allows to miss.
     Unknown,
     /// As [`Self::Unseen`], but it listens on them, so it may only have no clients yet.
     Unasked,
+    /// Its spans stand in for its port, and its job promises more than the handler's time.
+    HandlerOnly,
+    /// It has more spans than its ports have requests.
+    Surplus,
+    /// Its spans count its requests, and it serves some and sends none.
+    NoSpans,
 }
 
 const UNREAD: &str = "its replies are encrypted or of an unknown protocol, so Tailbound cannot tell \
@@ -47,32 +47,41 @@ impl Doubt {
     pub fn is_blind(self) -> bool {
         matches!(
             self,
-            Self::Shared | Self::LostPackets | Self::NoPackets | Self::Unseen | Self::Unasked
+            Self::Shared
+                | Self::LostPackets
+                | Self::NoPackets
+                | Self::NoSpans
+                | Self::Unseen
+                | Self::Unasked
         )
     }
 
     /// Whether requests that count as good may have been errors.
     pub fn hides_errors(self) -> bool {
-        self.is_unexplained()
-            || matches!(self, Self::Shared | Self::Untraced | Self::RepliesChanged)
+        matches!(self, Self::Unread | Self::Unknown | Self::Shared | Self::Untraced | Self::Surplus)
     }
 
     /// Whether something cannot be seen, and nothing suggests that it is bad.
     pub fn is_unexplained(self) -> bool {
-        matches!(self, Self::Unread | Self::Unknown)
+        matches!(
+            self,
+            Self::Unread | Self::Unknown | Self::Untraced | Self::Surplus | Self::HandlerOnly
+        )
     }
 
     /// What was seen, as a clause about the task.
     pub fn cause(self) -> &'static str {
         match self {
             Self::Unanswered => "requests wait at its port, and it has stopped answering",
-            Self::Saturated => {
-                "all its workers are often busy, and its spans leave out the wait for one"
-            }
             Self::Overdue => {
-                "connections keep waiting past the target, and may be long polls or late requests"
+                "its port shows more requests waiting past the target, or failing, than its spans do"
             }
-            Self::TooClose => "its tail is within 2 ms of the target, and only its spans are timed",
+            Self::HandlerOnly => {
+                "its requests are counted by their spans, which leave out refusals and the wait for \
+                 a handler, because they are encrypted or its agent may not read packets"
+            }
+            Self::Surplus => "it has more spans than Tailbound counts requests at its ports",
+            Self::NoSpans => "it is measured by its spans, and serves requests without sending any",
             Self::Shared => {
                 "its requests share connections that cannot be read, as with HTTP/2 or pipelining \
                  over TLS, and it sends no spans, so they may be later than shown"
@@ -87,10 +96,7 @@ impl Doubt {
                 "it is busy, but sends no spans and gets no TCP requests at its ports"
             }
             Self::Untraced => {
-                "many of its encrypted replies have no span, so they may be errors that go uncounted"
-            }
-            Self::RepliesChanged => {
-                "many of its encrypted replies now have one new, small size, as error pages do"
+                "it has fewer spans than encrypted replies, so some may be errors that go uncounted"
             }
             Self::Unread => UNREAD,
             Self::Unknown => {
@@ -104,12 +110,24 @@ impl Doubt {
     pub fn cure(self) -> &'static str {
         match self {
             Self::Unanswered => "look for a hang in its logs, or give it a `live` check",
-            Self::Saturated => "give it more workers or replicas",
-            Self::Overdue | Self::TooClose => "run the agent as root or with CAP_NET_RAW",
-            Self::Shared | Self::RepliesChanged | Self::Unread => READ_THEM,
+            Self::Overdue => {
+                "give it more workers or replicas, or name its long polls in `spans.exclude`"
+            }
+            Self::Shared | Self::Unread => READ_THEM,
+            Self::HandlerOnly => {
+                "add `measure = \"spans\"` to its job file to promise the handler's time alone, or end \
+                 TLS in front of it and run the agent as root"
+            }
+            Self::Surplus => {
+                "name all its ports in `ports` and write its `spans` filter as paths, or add \
+                 `measure = \"spans\"` to its job file"
+            }
+            Self::NoSpans => {
+                "look for a hang, have it send OpenTelemetry spans, or remove `measure` from its job file"
+            }
             Self::Unknown => {
-                "have its clients reconnect, give every request an OpenTelemetry span, refused ones too, \
-                 or look for a thread that keeps its host from receiving packets"
+                "have its clients reconnect, or look for a thread that keeps its host from receiving \
+                 packets; or send spans and add `measure = \"spans\"` to its job file"
             }
             Self::LostPackets => "give the agent more CPU, or spread the traffic over more hosts",
             Self::NoPackets => {
@@ -137,13 +155,11 @@ impl fmt::Display for Doubt {
 pub enum Caveat {
     /// As [`Doubt::Unread`], for a task that has no promise or a graver doubt.
     Encrypted,
-    /// Its requests share connections that cannot be read, so its spans time them.
-    SharedConnections,
     /// Its agent may not read packets, so its spans time its requests.
     NoPackets,
     /// Most of its late replies began on time, and then waited for an acknowledgement.
     Nagle,
-    /// Long waits that have no span are taken for long polls.
+    /// Most of its late requests look like long polls.
     LongPolls,
     /// This pattern of its `spans` filter has matched nothing.
     Unmatched(String),
@@ -155,6 +171,8 @@ pub enum Caveat {
     Unforwarded,
     /// Its agent may not read packets, and it listens on a port and has sent no span.
     Uncounted,
+    /// This pattern of its `spans` filter has matched only spans, and its port counts its requests.
+    SpanName(String),
 }
 
 impl Caveat {
@@ -162,10 +180,6 @@ impl Caveat {
     pub fn cause(&self) -> String {
         match self {
             Self::Encrypted => UNREAD,
-            Self::SharedConnections => {
-                "its requests share encrypted connections, so they are timed by their spans, and \
-                 Tailbound cannot see every wait before the handler"
-            }
             Self::NoPackets => {
                 "its agent may not read packets, so requests are timed by their spans, and \
                  Tailbound cannot see refusals or every wait before the handler"
@@ -177,7 +191,15 @@ impl Caveat {
                 "its late replies start on time, and the rest waits for the client's \
                  acknowledgement (Nagle's algorithm), which no throttle can cure"
             }
-            Self::LongPolls => "long waits that have no span are left out, as long polls",
+            Self::LongPolls => {
+                "most of its late requests take over a second while others are on time, as long polls do"
+            }
+            Self::SpanName(pattern) => {
+                return format!(
+                    "the pattern {pattern:?} in `spans` matches only spans, and its requests are \
+                     counted at its port"
+                );
+            }
             Self::Undeclared(port) => {
                 return format!(
                     "it listens on port {port}, which is not declared, so it is timed there but \
@@ -202,12 +224,14 @@ impl Caveat {
     pub fn cure(&self) -> &'static str {
         match self {
             Self::Encrypted => READ_THEM,
-            Self::SharedConnections => "end TLS in front of it",
             Self::NoPackets => "run the agent as root or with CAP_NET_RAW",
             Self::Uncounted => Doubt::NoPackets.cure(),
             Self::Nagle => "set TCP_NODELAY on its sockets, or send headers and body in one write",
             Self::LongPolls => {
-                "name them in `spans.exclude`, or give them spans if they should count"
+                "if they are, add `spans = { exclude = [\"/their/path\"] }` to its job file"
+            }
+            Self::SpanName(_) => {
+                "write it as a path, such as \"GET /events\", or add `measure = \"spans\"` to its job file"
             }
             Self::Undeclared(_) => "have it listen on PORT, or name that port in `ports`",
             Self::Unmatched(_) => {

@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::JobName;
+use tailbound_model::JobKey;
 
 /// The folder that holds all the volumes of one replica. Its text is the folder's name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct VolumeId {
     /// A name outlives its job's id.
-    pub job: JobName,
+    pub job: JobKey,
     /// The replica's position in the job.
     pub replica: u32,
     /// The Unix millisecond of its creation. It sets a folder apart from any that the same replica
@@ -19,7 +19,7 @@ pub struct VolumeId {
 
 impl fmt::Display for VolumeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}.{}", self.job, self.replica, self.serial)
+        write!(f, "{}.{}.{}", self.job.file_name(), self.replica, self.serial)
     }
 }
 
@@ -30,7 +30,7 @@ impl FromStr for VolumeId {
         let mut parts = text.rsplitn(3, '.');
         let mut read = || {
             let (serial, replica) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-            Some(Self { job: parts.next()?.parse().ok()?, replica, serial })
+            Some(Self { job: JobKey::from_file_name(parts.next()?).ok()?, replica, serial })
         };
         read().filter(|id| id.to_string() == text).ok_or(())
     }
@@ -54,25 +54,31 @@ pub struct VolumeUse {
     pub source: Option<Source>,
 }
 
-/// What the folder that was moved holds on its old host.
+/// What the copy that a move names must be equal to.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {
-    /// That host is finding out, and nothing is launched meanwhile.
-    Counting,
-    /// It lacks the volumes of which that host cannot tell.
-    Counted(Count),
+    /// The old host is reading its folder, and nothing is launched meanwhile.
+    Reading,
+    /// The old host's folder holds this.
+    Read(Checksums),
+    /// The old host cannot say, for this reason. Nothing is launched until an operator decides.
+    Unreadable(String),
+    /// An operator has said to take the copy as it is.
+    Unverified,
 }
 
-/// How much each volume of one replica holds, by name.
-pub type Count = BTreeMap<String, Contents>;
+/// What each volume of one replica holds, by name.
+pub type Checksums = BTreeMap<String, Checksum>;
 
-/// A volume's folders and plain files, which any way of copying keeps.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Contents {
-    /// How many there are, or at least are.
-    pub entries: u64,
-    /// Unknown if not all were counted.
-    pub bytes: Option<u64>,
+/// Identifies the contents of a volume.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checksum {
+    /// Over its sorted paths, with their types, permissions, link targets and bytes.
+    pub sha256: String,
+    /// How many plain files it has, which helps an operator to find a difference.
+    pub files: u64,
+    /// Their total length.
+    pub bytes: u64,
 }
 
 /// What a host knows of the folders on its disk. One that it does not list may still exist.
@@ -94,17 +100,4 @@ pub struct Holdings {
     pub running: Vec<VolumeId>,
     /// Those on which a task that is not in its assignment still has a process.
     pub lingering: Vec<VolumeId>,
-    /// Whether such a task, with volumes or not, has had a process ever since the host heard of this epoch.
-    pub is_stopping_forgotten: bool,
-}
-
-/// All the folders that a host had, in a log of disk format 2.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Inventory {
-    /// The path of the folder that holds them.
-    pub parent: String,
-    /// In order.
-    pub volumes: Vec<VolumeId>,
-    /// Those of them that were last used in another cluster, in order.
-    pub foreign: Vec<VolumeId>,
 }

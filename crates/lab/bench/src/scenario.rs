@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde::Deserialize;
 use serde_json::json;
-use tailbound_model::{JobName, JobSpec};
+use tailbound_model::{JobKey, JobSpec};
 use tailbound_workloads::load::Shape;
 
 use crate::programs;
@@ -70,7 +70,7 @@ pub(crate) struct Scenario {
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Service {
-    pub name: JobName,
+    pub name: JobKey,
     /// Flags of `lab service`.
     #[serde(default)]
     flags: String,
@@ -102,7 +102,7 @@ pub(crate) struct Dependency {
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Batch {
-    pub name: JobName,
+    pub name: JobKey,
     /// Flags of `lab batch`.
     #[serde(default)]
     flags: String,

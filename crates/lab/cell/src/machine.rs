@@ -31,7 +31,7 @@ const LINGER: Duration = Duration::from_secs(4);
 /// The flags of `lab bench cell`. All but `--machine` and `--cpus` are the same on every machine.
 #[derive(Debug, clap::Args)]
 pub struct Options {
-    /// market, studio, village, or a file like theirs.
+    /// harbor, market, studio, village, or a file like theirs.
     scenario: String,
     /// Policies to run side by side, each as POLICY or POLICY:BLOCKS. They are alone, static,
     /// labels, pools=HOSTS, tailbound and tailbound=PROGRAM.

@@ -123,6 +123,7 @@ impl Programs {
         });
         if let Some(traffic) = &service.traffic {
             job["promise"] = json!(traffic.promise);
+            job["max_replicas"] = json!(service.max_replicas.unwrap_or(service.replicas));
             job["ready"] = json!({ "http": "/ready" });
         } else {
             job["class"] = json!("reserved");

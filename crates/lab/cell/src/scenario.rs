@@ -3,10 +3,12 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-const BUILT_IN: [(&str, &str); 3] = [
+const BUILT_IN: [(&str, &str); 5] = [
+    ("harbor", include_str!("../scenarios/harbor.toml")),
     ("market", include_str!("../scenarios/market.toml")),
     ("studio", include_str!("../scenarios/studio.toml")),
     ("village", include_str!("../scenarios/village.toml")),
+    ("wharf", include_str!("../scenarios/wharf.toml")),
 ];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub(crate) struct Service {
     pub program: String,
     #[serde(default = "one")]
     pub replicas: usize,
+    /// Only Tailbound adds any.
+    pub max_replicas: Option<usize>,
     pub cpu: f64,
     /// Without any, it is reserved work with no promise.
     pub traffic: Option<Traffic>,
@@ -110,7 +114,7 @@ impl Scenario {
         let text = match BUILT_IN.iter().find(|(known, _)| *known == name) {
             Some((_, text)) => (*text).to_owned(),
             None => std::fs::read_to_string(name).with_context(|| {
-                format!("{name} is not market, studio, village or a readable file")
+                format!("{name} is not harbor, market, studio, village, wharf or a readable file")
             })?,
         };
         let scenario = Self { name: name.to_owned(), ..toml::from_str(&text)? };

@@ -45,7 +45,12 @@ pub(crate) fn send(machine: &Machine, block: usize, directory: &Directory) -> Re
             let targets = promise.targets.clone();
             plans.push((
                 index,
-                Plan { rate: promise.rate as f64, shape, targets, timeout: TIMEOUT, seed },
+                Plan {
+                    shape,
+                    timeout: TIMEOUT,
+                    seed,
+                    ..Plan::steady(promise.rate as f64, targets)
+                },
             ));
         }
 

@@ -12,12 +12,19 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tailbound_workloads::numbered::Sighting;
 
 /// Unix time in seconds, by a clock that no fault touches.
 pub type Time = f64;
 
+/// Ends the query of a read of latency as callers saw it.
+pub const OF_CALLERS: &str = "&source=callers";
+
 /// What a replica runs that is never to stay ready for the 2 s that a rollout needs.
 pub const SHORT_LIVED: [&str; 2] = ["sleep", "1"];
+/// The team whose jobs contend for a quota, and that quota in millicores and bytes.
+pub const TEAM: &str = "tenant";
+pub const QUOTA: [i64; 2] = [6, 64 << 20];
 
 /// The restraint of a task that only has its own group marked idle. Its job keeps a weight against batch work.
 pub const LAST_OF_ITS_CLASS: &str = "cpu.idle=1 on its task";
@@ -67,6 +74,12 @@ pub enum Entry {
     Felt { job: String, from: u64, seconds: Vec<[u64; 2]> },
     /// Requests that were due at a job in this second failed. It is for whoever looks into that.
     Unserved { job: String, second: u64, requests: u64, slowest_ms: Option<u64> },
+    /// From now on this host is slow or loses packets, though it is heard.
+    Impaired { host: String },
+    /// A service that may grow and move has so many replicas, and must keep them.
+    Elastic { job: String, replicas: usize },
+    /// A task of the routed job has sent or received a request.
+    Routed { sighting: Sighting },
     /// Every write has a definite outcome. What follows is the last look at the cluster.
     Settled { requests_served: u64, requests_failed: u64 },
 }
@@ -104,6 +117,19 @@ pub struct Stage {
     pub depot: Option<String>,
     /// The job with a volume.
     pub store: String,
+    /// The job that calls itself through the routers.
+    pub routed_job: String,
+    pub workload: Workload,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Workload {
+    /// All clients, with hogs, staged breaches and counted spans.
+    #[default]
+    Full,
+    /// Only those that leave room for other services to grow and move.
+    Bystanders,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,6 +171,13 @@ pub enum Outcome {
     NotSent,
     /// The connection broke, or the wait ran out.
     Unanswered,
+}
+
+impl Request {
+    /// Whether it reads latency as callers saw it.
+    pub fn is_of_callers(&self) -> bool {
+        self.path.ends_with(OF_CALLERS)
+    }
 }
 
 impl Outcome {

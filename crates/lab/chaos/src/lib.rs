@@ -21,6 +21,11 @@ use anyhow::{Context, Result};
 use tailbound_client::{ADDRESS_VARIABLE, Target};
 use tailbound_devcluster::StopSignals;
 
+pub use crate::{
+    check::Report,
+    local::{Network, isolate},
+    record::Bystanders,
+};
 use crate::{history::Journal, record::Recorder, witness::Witness};
 
 /// The subcommands that this crate adds to the program.

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     sync::mpsc::{self, RecvTimeoutError},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +15,9 @@ use anyhow::{Context, Result, ensure};
 use crate::history::{Entry, Journal, LAST_OF_ITS_CLASS, Process};
 
 const INTERVAL: Duration = Duration::from_millis(100);
+/// A scan that a kernel lock held up shows no one moment. It could miss both a replica and its
+/// successor, which overlap for 2 s.
+const LONGEST_SCAN: Duration = Duration::from_secs(2);
 /// A root agent runs each job as this user plus the job's id.
 const FIRST_TASK_UID: u32 = 1_879_048_192;
 const CGROUPS: &str = "/sys/fs/cgroup";
@@ -47,7 +50,10 @@ impl Witness {
         let host = host.to_owned();
         let thread = thread::spawn(move || {
             while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                journal.log(Entry::Sample { host: host.clone(), tasks: scan(namespace) });
+                let (began, tasks) = (Instant::now(), scan(namespace));
+                if began.elapsed() < LONGEST_SCAN {
+                    journal.log(Entry::Sample { host: host.clone(), tasks });
+                }
             }
         });
         Ok(Self { stop, thread: Some(thread) })
@@ -62,9 +68,11 @@ impl Drop for Witness {
     }
 }
 
+/// All processes are listed before any is examined. Otherwise one sample could hold a task, and the
+/// successor that started after its end.
 fn scan(namespace: u64) -> Vec<Process> {
-    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-    let ours = entries.filter(|entry| {
+    let entries = Vec::from_iter(fs::read_dir("/proc").into_iter().flatten().flatten());
+    let ours = entries.iter().filter(|entry| {
         entry.metadata().is_ok_and(|owner| owner.uid() >= FIRST_TASK_UID)
             && fs::metadata(entry.path().join("ns/net")).is_ok_and(|net| net.ino() == namespace)
     });

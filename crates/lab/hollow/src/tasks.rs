@@ -1,19 +1,19 @@
 //! The pretended tasks of one hollow host.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
-use tailbound_hierarchy::JobWindow;
+use tailbound_hierarchy::{JobWindow, RouteReport, TaskUse};
 use tailbound_model::{
-    Class, HostName, Incarnation, JobId, Memory, Millicores, Mono, Origin, Point, Profile,
+    Class, HostName, Incarnation, JobId, JobKey, Memory, Millicores, Mono, Origin, Point, Profile,
     Resources, TaskId, Version,
 };
 use tailbound_wire::{
     Assignment, BatchUse, Desired, Digest, Ending, Holdings, Notice, NoticeKind, Phase, Resident,
-    Tail, TaskAssignment, TaskStatus, TestEnd, TestResult, Work,
+    Strays, Tail, TaskAssignment, TaskStatus, TestEnd, TestResult, Work,
 };
 
 use super::traffic::{Catalogue, TAIL, Traffic};
@@ -54,8 +54,10 @@ pub(super) struct Tasks {
     tasks: BTreeMap<TaskId, Option<Task>>,
     /// When each recent assignment arrived.
     versions: VecDeque<(Mono, Version)>,
+    /// The epoch and roll call of the latest.
+    answered: Option<(u64, u64)>,
     /// For each batch task that has ended and is not counted yet: whether it succeeded, and its CPU time.
-    pub attempts: Vec<(bool, Duration)>,
+    pub attempts: Vec<(TaskId, bool, Duration)>,
 }
 
 /// How long `["sleep", "S"]` takes. Any other command runs until it is stopped.
@@ -83,7 +85,16 @@ impl Tasks {
         catalogue: Arc<Catalogue>,
     ) -> Self {
         let (tasks, versions) = (BTreeMap::new(), VecDeque::new());
-        Self { host, incarnation, capacity, catalogue, tasks, versions, attempts: Vec::new() }
+        Self {
+            host,
+            incarnation,
+            capacity,
+            catalogue,
+            tasks,
+            versions,
+            answered: None,
+            attempts: Vec::new(),
+        }
     }
 
     /// It has no folders. It says so to restored servers, and to those that want one deleted.
@@ -97,10 +108,18 @@ impl Tasks {
         })
     }
 
+    /// Its answer to a roll call. A task that its assignment drops ends at once.
+    pub fn strays(&self, assignment: &Assignment) -> Option<Strays> {
+        let under = assignment.version;
+        let is_called = self.answered != Some((under.epoch, assignment.roll_call));
+        is_called.then_some(Strays { under, count: 0 })
+    }
+
     /// Starts and stops tasks, and gives the statuses to report.
     pub fn assign(&mut self, now: Mono, assignment: &Assignment) -> Vec<TaskStatus> {
-        // After a restore, every status must be reported again.
-        if self.versions.back().is_some_and(|(_, held)| held.epoch != assignment.version.epoch) {
+        // After a restore or a roll call, every status must be reported again.
+        if self.strays(assignment).is_some() {
+            self.answered = Some((assignment.version.epoch, assignment.roll_call));
             self.tasks.clear();
         }
         self.versions.push_back((now, assignment.version));
@@ -108,10 +127,11 @@ impl Tasks {
         let mut changes = Vec::new();
         for (&id, wanted) in &assignment.tasks {
             match (self.tasks.get_mut(&id), wanted.desired) {
-                (Some(None), _) => {}
-                (_, Desired::Stop) => {
+                // A standby starts once the servers have passed the room on to it.
+                (Some(None), _) | (_, Desired::Standby) => {}
+                (_, Desired::Stop | Desired::Recalled) => {
                     let stopped = self.tasks.insert(id, None).flatten().filter(|task| task.batch);
-                    self.attempts.extend(stopped.map(|task| (false, task.cpu_time(now))));
+                    self.attempts.extend(stopped.map(|task| (id, false, task.cpu_time(now))));
                     changes.push(status(id, Phase::Ended(Ending::Stopped)));
                 }
                 (Some(Some(task)), Desired::Run) => {
@@ -131,6 +151,14 @@ impl Tasks {
             }
         }
         changes
+    }
+
+    /// The jobs that the assignment's tasks call.
+    pub fn callees(assignment: &Assignment) -> BTreeSet<JobKey> {
+        let tasks = assignment.tasks.values();
+        tasks
+            .flat_map(|task| task.template.calling.calls.iter().map(|it| task.job_name.resolve(it)))
+            .collect()
     }
 
     /// The results of the load tests that `assignment` orders. Each holds at twice its promised rate.
@@ -180,6 +208,30 @@ impl Tasks {
         }
     }
 
+    /// The CPU time of each running best-effort task.
+    pub fn cpu_times(&self, now: Mono) -> impl Iterator<Item = (TaskId, Duration)> {
+        let running = self.tasks.iter().filter_map(|(id, task)| Some((*id, task.as_ref()?)));
+        running
+            .filter(|(_, task)| !task.class.is_committed())
+            .map(move |(id, task)| (id, task.cpu_time(now)))
+    }
+
+    pub fn usage(&self, ids: &[TaskId]) -> Vec<TaskUse> {
+        let running = ids.iter().filter_map(|id| Some((*id, self.tasks.get(id)?.as_ref()?)));
+        running
+            .map(|(task, it)| TaskUse { task, cpu: Some(it.cpu), memory: Some(it.memory) })
+            .collect()
+    }
+
+    pub fn routes(&self, ids: &[TaskId]) -> RouteReport {
+        let running = ids.iter().filter_map(|id| self.tasks.get(id)?.as_ref());
+        running
+            .map(|it| {
+                RouteReport::of(it.traffic.as_deref().map(Traffic::routes).unwrap_or_default())
+            })
+            .sum()
+    }
+
     pub fn next_end(&self) -> Option<Mono> {
         self.tasks.values().flatten().filter_map(|task| task.ends).min()
     }
@@ -188,7 +240,7 @@ impl Tasks {
     pub fn finish_due(&mut self, now: Mono) -> Vec<TaskStatus> {
         let finish = |(id, task): (&TaskId, &mut Option<Task>)| {
             let task = task.take_if(|task| task.ends.is_some_and(|end| end <= now))?;
-            self.attempts.push((true, task.cpu_time(now)));
+            self.attempts.push((*id, true, task.cpu_time(now)));
             Some(status(*id, Phase::Ended(Ending::Succeeded)))
         };
         self.tasks.iter_mut().filter_map(finish).collect()
@@ -277,7 +329,10 @@ mod tests {
             desired,
             priors: Vec::new(),
             reliance: None,
-            callers: Vec::new(),
+            despite: Vec::new(),
+            share: Default::default(),
+            secret_files: Default::default(),
+            run: 0,
         };
         let (version, tasks) = (Version { epoch: 0, index }, BTreeMap::from([(TaskId(7), task)]));
         Assignment {
@@ -286,6 +341,8 @@ mod tests {
             tasks,
             removals: Vec::new(),
             sources: Vec::new(),
+            roll_call: 0,
+            freeze_batch: false,
         }
     }
 

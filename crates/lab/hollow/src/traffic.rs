@@ -6,19 +6,19 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailbound_model::{JobId, Promise};
-use tailbound_sketch::{Recorder, Summary};
-use tailbound_wire::TaskAssignment;
+use tailbound_sketch::{Recorder, RouteRequests, Routes, Summary};
+use tailbound_wire::{Callee, TaskAssignment};
 
 /// No request takes more than this share of the tightest target.
 pub(super) const TAIL: f32 = 0.5;
-/// A task's windows repeat after this many seconds. Making each anew would cost more than all the
-/// rest of a hollow host.
-const VARIANTS: u64 = 8;
+/// A host's requests a second to each job that it calls. For twenty, that is about what its tasks serve.
+const CALLS: u64 = 500;
 /// Enough distinct durations to fill as many buckets as a real service does.
 const MAX_SAMPLES: u64 = 1000;
 
@@ -30,6 +30,10 @@ pub struct Traffic {
 }
 
 impl Traffic {
+    /// A task's windows repeat after this many seconds. Making each anew would cost more than all the
+    /// rest of a hollow host.
+    pub const PERIOD: u64 = 8;
+
     /// Each task gets 93% to 100% of its share of the promised rate.
     pub fn new(promise: &Promise, replicas: u32) -> Self {
         let target = promise.targets.iter().map(|target| target.latency).min().unwrap_or_default();
@@ -46,12 +50,21 @@ impl Traffic {
             }
             recorder.summary()
         };
-        Self { promise: promise.clone(), windows: (0..VARIANTS).map(window).collect() }
+        Self { promise: promise.clone(), windows: (0..Self::PERIOD).map(window).collect() }
+    }
+
+    /// One period's requests, with each of its windows as a route.
+    pub(super) fn routes(&self) -> (Routes, Duration) {
+        let routes = ('a'..).zip(&self.windows).map(|(letter, window)| {
+            let rate = window.count() as f64 / Self::PERIOD as f64;
+            (format!("GET /{letter}"), RouteRequests { summary: window.clone(), rate })
+        });
+        (Routes(routes.collect()), Duration::from_secs(Self::PERIOD))
     }
 
     /// What the task with this index serves in a fleet second.
     pub fn window(&self, index: u32, second: u64) -> &Summary {
-        &self.windows[((u64::from(index) + second) % VARIANTS) as usize]
+        &self.windows[((u64::from(index) + second) % Self::PERIOD) as usize]
     }
 }
 
@@ -62,16 +75,25 @@ pub(super) struct Catalogue(Mutex<HashMap<(JobId, u32), Weak<Traffic>>>);
 impl Catalogue {
     /// `None` for a task with no promise.
     pub fn traffic(&self, task: &TaskAssignment) -> Option<Arc<Traffic>> {
-        let (promise, key) = (task.template.promise.as_ref()?, (task.job, task.count));
+        Some(self.shared(task.template.promise.as_ref()?, (task.job, task.count)))
+    }
+
+    /// What one host's calls to a job look like. `None` until the job's promise has begun.
+    pub fn calls(&self, callee: Callee) -> Option<(JobId, Arc<Traffic>)> {
+        let job = callee.job.filter(|_| !callee.targets.is_empty())?;
+        Some((job, self.shared(&Promise { targets: callee.targets, rate: CALLS }, (job, 0))))
+    }
+
+    fn shared(&self, promise: &Promise, key @ (_, replicas): (JobId, u32)) -> Arc<Traffic> {
         let mut known = self.0.lock();
         let found = known.get(&key).and_then(Weak::upgrade);
-        Some(found.filter(|traffic| traffic.promise == *promise).unwrap_or_else(|| {
-            let traffic = Arc::new(Traffic::new(promise, task.count));
+        found.filter(|traffic| traffic.promise == *promise).unwrap_or_else(|| {
+            let traffic = Arc::new(Traffic::new(promise, replicas));
             if known.len() == known.capacity() {
                 known.retain(|_, traffic| traffic.strong_count() > 0);
             }
             known.insert(key, Arc::downgrade(&traffic));
             traffic
-        }))
+        })
     }
 }

@@ -15,3 +15,12 @@ fn the_committed_scorecard_is_that_of_the_controller() {
          cargo run --release -p tailbound-judge > crates/lab/judge/scorecard.txt"
     );
 }
+
+#[test]
+fn a_quiet_service_is_not_left_to_the_floor_once_experiments_have_spent_the_credit() {
+    let only = "cache-quiet/4".to_owned();
+    let choice = Choice { kept_back: true, seed: 902, only, ..Choice::default() };
+    let row = scorecard::rows(&choice, &[Policy::default()], false).concat();
+    let extra_bad_percent: f64 = row.split_whitespace().nth(2).unwrap().parse().unwrap();
+    assert!(extra_bad_percent < 10.0, "{row}");
+}

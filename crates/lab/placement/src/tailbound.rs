@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::rngs::SmallRng;
 use serde_json::json;
-use tailbound_ledger::{Change, Draft, HostId, Ledger, Outcome};
+use tailbound_ledger::{Change, Draft, HostChange, HostId, Ledger, Outcome};
 use tailbound_model::{
     Incarnation, JobId, Memory, Millicores, Mono, Resources, TaskId, UnixMillis,
 };
@@ -70,7 +70,7 @@ impl Tailbound {
         for (at, host) in hosts.iter_mut().enumerate() {
             host.controlled = true;
             let memory = Memory::mib(4096 * host.cores as u64);
-            draft.push(Change::Register(Hello {
+            draft.push(Change::Host(HostChange::Register(Hello {
                 host: format!("h{at}").parse().expect("a valid name"),
                 incarnation: Incarnation(1),
                 address: "127.0.0.1".into(),
@@ -79,7 +79,10 @@ impl Tailbound {
                 threads_per_core: None,
                 missing_controls: Vec::new(),
                 virtio: case.virtio,
-            }));
+                version: tailbound_model::cluster_version::LATEST,
+                router_port: 0,
+                alive: Some(Default::default()),
+            })));
         }
         this.commit(draft);
         for (id, service) in case.services.iter().enumerate() {
@@ -138,10 +141,10 @@ impl Tailbound {
         }
         let mut statuses = Vec::new();
         for (id, task) in self.ledger.assignment(books).tasks {
-            if task.desired == Desired::Stop {
+            if matches!(task.desired, Desired::Stop | Desired::Recalled) {
                 killed.extend(host.tasks.extract_if(.., |running| running.id == id.0));
                 statuses.push(status(id, Phase::Ended(Ending::Stopped)));
-            } else if books.tasks[&id].phase.is_none() {
+            } else if task.desired == Desired::Run && books.tasks[&id].phase.is_none() {
                 let work = self.jobs.get(&task.job).map(|tasks| tasks[task.index as usize]);
                 host.tasks.extend(work.map(|work| Running {
                     id: id.0,
@@ -258,7 +261,15 @@ impl Scheduler for Tailbound {
                 host.news.drain(..).map(|it| (sequence, self.notice(it))).collect();
             if !tasks.is_empty() || !notices.is_empty() {
                 let (host, incarnation) = (books.name().clone(), books.hello.incarnation);
-                draft.push(Change::Report(Report { host, incarnation, sequence, tasks, notices }));
+                draft.push(Change::Host(HostChange::Report(Report {
+                    host,
+                    incarnation,
+                    sequence,
+                    tasks,
+                    notices,
+                    strays: None,
+                    cpu_times: Vec::new(),
+                })));
             }
         }
         self.dispatcher.dispatch(&mut draft, &self.fleet, self.now);

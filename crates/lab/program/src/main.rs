@@ -30,6 +30,8 @@ enum Bench {
     Hosts(tailbound_bench::Bench),
     #[command(flatten)]
     Cell(tailbound_cell::Command),
+    /// Time how soon a promise holds again after a surge, a sick host or a lost zone
+    Recovery(tailbound_recovery::Options),
 }
 
 fn main() -> ExitCode {
@@ -46,6 +48,7 @@ fn main() -> ExitCode {
     tailbound::exit_code(match Tool::parse_from(words) {
         Tool::Bench(Bench::Hosts(command)) => tailbound_bench::run(command),
         Tool::Bench(Bench::Cell(command)) => tailbound_cell::run(command),
+        Tool::Bench(Bench::Recovery(options)) => tailbound_recovery::run(&options),
         Tool::Admission(command) => tailbound_admission::run(command),
         Tool::Scale(command) => tailbound_scale::run(command),
         Tool::Chaos(command) => tailbound_chaos::run(command),

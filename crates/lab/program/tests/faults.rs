@@ -1,13 +1,13 @@
 //! Every fault once. It needs root, iproute2, nftables, e2fsprogs, libfaketime and Redis.
 
-use std::{process::Command, thread};
-
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use std::{
+    process::Command,
+    sync::{Mutex, PoisonError},
+};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tailbound-lab");
-/// The faults are dealt into this many runs, which go side by side as far as there are CPUs.
+/// The faults are dealt into this many runs, with a test for each.
 const RUNS: usize = 4;
-const CPUS_OF_A_RUN: usize = 8;
 /// It starves the whole machine on purpose, so `tests/known-bugs` runs it.
 const LEFT_OUT: &str = "host-busy";
 
@@ -21,31 +21,50 @@ fn faults() -> Vec<String> {
     names.into_iter().filter(|name| name != LEFT_OUT).collect()
 }
 
-/// The report of a run that failed.
-fn run(faults: &[String], number: usize) -> Option<String> {
-    let hand = Vec::from_iter(faults.iter().skip(number).step_by(RUNS).map(String::as_str));
-    let flags =
-        ["--seed", &(number + 2).to_string(), "--servers", "3", "--faults", &hand.join(",")];
-    let output = Command::new(PROGRAM).args(["lab", "chaos"]).args(flags).output().unwrap();
+/// Runs `lab` with these words, and gives its report if it passes.
+fn lab(words: &str) -> String {
+    // A run uses all of this process's CPUs. `scripts/test` gives each test a process and CPUs of its own.
+    static CPUS: Mutex<()> = Mutex::new(());
+    let _held = CPUS.lock().unwrap_or_else(PoisonError::into_inner);
+    let output = Command::new(PROGRAM).arg("lab").args(words.split(' ')).output().unwrap();
     let [report, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
-    let passed = output.status.success() && report.contains(&format!("{} faults", hand.len()));
-    (!passed).then(|| format!("lab chaos {}\n{report}{errors}", flags.join(" ")))
+    assert!(output.status.success(), "lab {words}\n{report}{errors}");
+    report.into_owned()
+}
+
+fn run(number: usize) {
+    let faults = faults();
+    let hand = Vec::from_iter(faults.iter().skip(number).step_by(RUNS).map(String::as_str));
+    let report =
+        lab(&format!("chaos --seed {} --servers 3 --faults {}", number + 2, hand.join(",")));
+    assert!(report.contains(&format!("{} faults", hand.len())), "{report}");
 }
 
 #[test]
-fn the_promises_hold_through_every_fault() {
-    let (faults, allowed) = (faults(), sched_getaffinity(None).unwrap());
-    let cpus = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)));
-    let lanes = (cpus.len() / CPUS_OF_A_RUN).clamp(1, RUNS);
-    let lane = |lane: usize| {
-        let mut own = CpuSet::new();
-        cpus.chunks(cpus.len() / lanes).nth(lane).unwrap().iter().for_each(|cpu| own.set(*cpu));
-        sched_setaffinity(None, &own).unwrap();
-        Vec::from_iter((lane..RUNS).step_by(lanes).filter_map(|number| run(&faults, number)))
-    };
-    let failures: Vec<_> = thread::scope(|scope| {
-        let running = Vec::from_iter((0..lanes).map(|it| scope.spawn(move || lane(it))));
-        running.into_iter().flat_map(|it| it.join().unwrap()).collect()
-    });
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+fn the_promises_hold_through_the_first_quarter_of_the_faults() {
+    run(0);
+}
+
+#[test]
+fn the_promises_hold_through_the_second_quarter_of_the_faults() {
+    run(1);
+}
+
+#[test]
+fn the_promises_hold_through_the_third_quarter_of_the_faults() {
+    run(2);
+}
+
+#[test]
+fn the_promises_hold_through_the_last_quarter_of_the_faults() {
+    run(3);
+}
+
+#[test]
+fn the_promises_hold_through_surges_sick_hosts_and_a_lost_zone() {
+    let events =
+        "lossy-host,returning-zone,flapping-host,slow-host,surge,neighbours,lost-zone,dead-host";
+    let report =
+        lab(&format!("bench recovery --check --warm-up 20 --parallel 4 --events {events}"));
+    assert_eq!(report.matches("ok     replicas").count(), 8, "{report}");
 }

@@ -36,6 +36,7 @@ pub struct Clients {
     queued: Vec<Attempt>,
     sent: u64,
     service: usize,
+    pub sends_arrays: bool,
 }
 
 impl Clients {
@@ -58,14 +59,20 @@ impl Clients {
 
     /// Enrols a host that was forgotten.
     pub fn enrol(&mut self, host: usize) {
-        self.sent += 1;
         let change =
             AccessChange::Enrol { node: format!("agent/{}", host_name(host)), key: "key".into() };
-        self.queued.push(Attempt {
-            key: self.key(),
-            request: Request::Access(change),
-            best_effort: false,
-        });
+        self.send(Request::Access(change));
+    }
+
+    /// Sends `request` in the next turn.
+    pub fn send(&mut self, request: Request) {
+        self.sent += 1;
+        self.queued.push(Attempt { key: self.key(), request, best_effort: false });
+    }
+
+    /// Gives up on every write, since their cluster is gone.
+    pub fn give_up(&mut self) {
+        *self = Self { sent: self.sent, ..Self::default() };
     }
 
     fn key(&self) -> RequestKey {
@@ -88,6 +95,15 @@ impl Clients {
         let host = host_name(random.random_range(0..hosts));
         let (roll, count) = (random.random_range(0..100), random.random_range(1..=3));
         let request = match roll {
+            0..10 if self.sends_arrays => {
+                let (ticks, tasks) = (random.random_range(1..5), random.random_range(10..60));
+                let fields = format!("tasks = {tasks}\nmemory = '2GiB'\nmax_running = {count}");
+                submit(
+                    &format!("batch-{}", self.sent),
+                    &format!("'brief', '{ticks}', '{count}'"),
+                    &fields,
+                )
+            }
             0..35 => {
                 let (program, ticks) =
                     (["work", "work", "hog"][count - 1], random.random_range(5..100));
@@ -111,7 +127,7 @@ impl Clients {
             }
             75..81 => Request::Scale { job, replicas: count as u32 },
             81..85 => Request::Restart { job },
-            85..88 => Request::Rollback { job },
+            85..88 => Request::Rollback { job, to: None },
             88..95 => Request::Stop { job },
             95 => Request::Drain { host },
             96 => Request::Forget { host },
@@ -121,7 +137,7 @@ impl Clients {
     }
 }
 
-fn submit(name: &str, command: &str, fields: &str) -> Request {
+pub fn submit(name: &str, command: &str, fields: &str) -> Request {
     let text = format!("name = '{name}'\ncommand = [{command}]\n{fields}");
     Request::Submit {
         spec: Arc::new(tailbound_jobfile::from_toml(&text).expect("the job is valid")),

@@ -98,7 +98,7 @@ impl World {
                 ensure(whole, || format!("{name} has {live} of {} replicas", job.current.replicas))
             }
             Shape::Batch { tasks, .. } => {
-                let accounted = job.succeeded + job.queued() + live as u64;
+                let accounted = job.succeeded + job.unplaced() + live as u64;
                 ensure(accounted == u64::from(tasks), || {
                     format!("{name} accounts for {accounted} of {tasks} tasks")
                 })?;
@@ -120,9 +120,9 @@ impl World {
     /// Checks that are worth making once, on a cluster that has converged.
     pub fn check_end(&self) -> Result<(), String> {
         let oracle = &self.io.oracle;
-        let snapshot = postcard::to_stdvec(&oracle.ledger).map_err(|error| error.to_string())?;
+        let snapshot = tailbound_codec::encode(&oracle.ledger);
         let restored =
-            postcard::from_bytes::<Ledger>(&snapshot).map_err(|error| error.to_string())?;
+            tailbound_codec::decode::<Ledger>(&snapshot).map_err(|error| error.to_string())?;
         ensure(restored == oracle.ledger, || "the ledger changes in a snapshot".into())?;
         for server in self.servers.iter().filter_map(|slot| slot.running.as_ref()) {
             let totals = server.history.totals();

@@ -97,9 +97,7 @@ impl World {
             + usize::from(!self.servers[index].damaged);
         let may_lose_data = damaged * 2 < self.servers.len();
         let slot = &mut self.servers[index];
-        if let Some(server) = slot.running.take() {
-            slot.disk = server.raft.disk;
-        }
+        slot.halt();
         if !may_lose_data || roll >= 5 {
             return "faults: server crashes";
         }

@@ -14,9 +14,13 @@ mod convergence;
 mod faults;
 mod host;
 mod network;
+mod operator;
 mod oracle;
+mod recovery;
 mod relay;
+mod scarcity;
 mod server;
+mod traffic;
 mod world;
 
 use std::{ops::Range, panic, process::ExitCode};
@@ -31,6 +35,9 @@ use crate::world::World;
 pub enum Command {
     /// Runs the decision cores through simulated faults, and checks the five promises
     Sim {
+        /// What the clients do
+        #[arg(long, value_enum, default_value = "promises")]
+        scenario: Scenario,
         /// The first seed
         #[arg(long, default_value_t = 0)]
         seed: u64,
@@ -43,15 +50,33 @@ pub enum Command {
     },
 }
 
+/// What the clients of a run do, and what happens to them.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Services and batch jobs compete for more room than there is
+    Promises,
+    /// An operator moves a database with careless copies, and restores old backups
+    Volumes,
+    /// Traffic surges and falls, a dependency turns slow, and a host turns sick. There are no random faults
+    Traffic,
+    /// One large failure strikes a settled cluster, whose services must be back in time
+    Recovery,
+    /// As `promises`, with arrays of brief tasks that wait on their hosts
+    Arrays,
+    /// Services compete for the last room, and a deploy piles its replicas on one host
+    Scarcity,
+}
+
 /// Runs one of this crate's subcommands.
-pub fn run(Command::Sim { seed, seeds, trace }: Command) -> anyhow::Result<ExitCode> {
-    let Summary { tally, failures } = simulate(seed..seed.saturating_add(seeds), trace);
+pub fn run(Command::Sim { scenario, seed, seeds, trace }: Command) -> anyhow::Result<ExitCode> {
+    let Summary { tally, failures } = simulate(scenario, seed..seed.saturating_add(seeds), trace);
     for (seed, problem) in &failures {
         println!("seed {seed}: {problem}");
     }
     println!("{} of {seeds} seeds failed\n{tally}", failures.len());
     let Some((seed, _)) = failures.first() else { return Ok(ExitCode::SUCCESS) };
-    println!("replay one with: tailbound lab sim --seed {seed} --trace");
+    let name = format!("{scenario:?}").to_lowercase();
+    println!("replay one with: tailbound lab sim --scenario {name} --seed {seed} --trace");
     Ok(ExitCode::FAILURE)
 }
 
@@ -65,9 +90,9 @@ pub struct Summary {
 }
 
 /// Runs `seeds` in parallel.
-pub fn simulate(seeds: Range<u64>, trace: bool) -> Summary {
+pub fn simulate(scenario: Scenario, seeds: Range<u64>, trace: bool) -> Summary {
     let one = |seed| {
-        let (tally, verdict) = panic::catch_unwind(|| World::new(seed, trace).run())
+        let (tally, verdict) = panic::catch_unwind(|| World::new(scenario, seed, trace).run())
             .unwrap_or_else(|_| (Tally::default(), Err("a core panicked".into())));
         Summary {
             tally,

@@ -7,8 +7,8 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tailbound_feed::{Down, FleetTime, Up};
-use tailbound_model::{Mono, UnixMillis};
+use tailbound_feed::{Down, FleetTime, Hearsay, Up};
+use tailbound_model::{HostName, Mono, UnixMillis};
 
 use crate::{clients::Attempt, faults::Repair, oracle::Oracle, server::raft::Envelope};
 
@@ -36,6 +36,9 @@ pub enum Packet {
     Attach,
     Up(Up),
     Down(Down),
+    /// A server asks a peer after the hosts that it misses, at that time of its own.
+    Missed(Mono, Vec<HostName>),
+    Heard(Mono, Vec<(HostName, Hearsay)>),
 }
 
 pub enum Event {

@@ -26,7 +26,7 @@ impl Relay {
         match (from, packet) {
             (Node::Host(host), Packet::Attach) => {
                 let child = Child::Host(host_name(host));
-                if let Some(pulse) = self.router.handle_opened(now, LinkId(host as u64), child) {
+                for pulse in self.router.handle_opened(now, LinkId(host as u64), child) {
                     io.send(self.me, from, Packet::Down(pulse));
                 }
             }

@@ -1,17 +1,24 @@
 //! One run: the nodes, and the loop that hands them their events.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::{RngExt, seq::IndexedRandom};
 use tailbound_controller::TICK;
 use tailbound_feed::BEACON_INTERVAL;
 use tailbound_gate::Ballot;
+use tailbound_ledger::Ledger;
+use tailbound_model::HostName;
 
 use crate::{
+    Scenario,
     clients::{Clients, Reply},
     host::{Agent, Machine},
     network::{Clock, Event, Io, Node, Packet, Time, millis},
     oracle::Tally,
+    recovery,
     relay::Relay,
     server::{
         Server,
@@ -41,6 +48,15 @@ pub struct ServerSlot {
     pub damaged: bool,
 }
 
+impl ServerSlot {
+    /// Ends the server, and keeps its disk.
+    pub fn halt(&mut self) {
+        if let Some(server) = self.running.take() {
+            self.disk = server.raft.disk;
+        }
+    }
+}
+
 pub struct World {
     pub io: Io,
     pub nodes: Vec<Node>,
@@ -51,15 +67,29 @@ pub struct World {
     pub clients: Clients,
     /// Until when each node is stopped.
     pub paused: BTreeMap<Node, Time>,
+    /// The backups that the operator has taken.
+    pub backups: Vec<Ledger>,
+    /// The list of hosts with volumes that outlasts a restore.
+    pub volume_hosts: BTreeSet<HostName>,
+    /// When a scenario without random faults next stops the leader.
+    pub leader_stops: Option<Time>,
+    pub drill: Option<recovery::Drill>,
+    scenario: Scenario,
     /// The longest time between two faults, in milliseconds.
     fault_gap_ms: u64,
 }
 
 impl World {
-    pub fn new(seed: u64, trace: bool) -> Self {
+    pub fn new(scenario: Scenario, seed: u64, trace: bool) -> Self {
         let mut io = Io::new(seed, trace);
         let servers = *[1, 3, 3, 3, 5, 5].choose(&mut io.random).expect("there are sizes");
         let hosts = io.random.random_range(2..=5);
+        let is_drill = scenario == Scenario::Recovery;
+        let (servers, hosts) = match scenario {
+            Scenario::Recovery => (servers.max(3), recovery::HOSTS),
+            Scenario::Scarcity => (servers, hosts.max(3)),
+            _ => (servers, hosts),
+        };
         io.trace(|| format!("{servers} servers and {hosts} hosts"));
         let disk = Disk {
             log: vec![Record { ballot: Ballot::default(), proposal: None }],
@@ -80,9 +110,20 @@ impl World {
             agents: (0..hosts).map(|_| None).collect(),
             clients: Clients::default(),
             paused: BTreeMap::new(),
+            backups: Vec::new(),
+            volume_hosts: BTreeSet::new(),
+            leader_stops: None,
+            drill: None,
+            scenario,
             fault_gap_ms: *[1500, 4000, 10_000].choose(&mut io.random).expect("there are gaps"),
             io,
         };
+        world.clients.sends_arrays = scenario == Scenario::Arrays;
+        for machine in &mut world.machines {
+            machine.disk = (scenario == Scenario::Volumes).then(BTreeMap::new);
+            // Half of the hosts must have room for all.
+            machine.capacity.cpu.0 *= if is_drill { 3 } else { 1 };
+        }
         for node in world.nodes.clone() {
             world.start(node);
             let phase = world.io.between(0..100);
@@ -92,14 +133,28 @@ impl World {
             }
         }
         world.io.after(WARM_UP, Event::Clients);
-        world.io.after(WARM_UP * 2, Event::Fault);
+        if !is_drill {
+            world.io.after(WARM_UP * 2, Event::Fault);
+        }
         world
     }
 
     /// Runs until the cluster has converged, or something has gone wrong.
     pub fn run(mut self) -> (Tally, Result<(), String>) {
+        let verdict = match self.scenario {
+            Scenario::Traffic => self.run_traffic(),
+            Scenario::Scarcity => self.run_scarcity(),
+            _ => self.converge(),
+        };
+        let seconds = self.io.now.as_secs();
+        self.io.oracle.tally.counts.insert("simulated seconds", seconds);
+        let at = self.io.now.as_secs_f64();
+        (self.io.oracle.tally, verdict.map_err(|problem| format!("at {at:.3} s, {problem}")))
+    }
+
+    fn converge(&mut self) -> Result<(), String> {
         let (mut progressed, mut only_hogs_left) = ((CALM, 0), CALM);
-        let verdict = loop {
+        loop {
             let event = self.io.next_event();
             let judge = matches!(event, Event::Clients) && self.io.now > CALM;
             self.handle(event);
@@ -113,7 +168,10 @@ impl World {
             if !judge {
                 continue;
             }
-            let lack = match self.check_converged(Machine::runs_hog) {
+            let lack = match self
+                .check_converged(Machine::runs_hog)
+                .and_then(|()| self.check_scenario())
+            {
                 Err(lack) => lack,
                 Ok(()) => match self.check_converged(Machine::does_harm) {
                     Ok(()) => break self.check_end(),
@@ -127,11 +185,17 @@ impl World {
             if self.io.now > only_hogs_left.clamp(progressed.0, latest) + PATIENCE {
                 break Err(format!("no convergence: {lack}"));
             }
-        };
-        let seconds = self.io.now.as_secs();
-        self.io.oracle.tally.counts.insert("simulated seconds", seconds);
-        let at = self.io.now.as_secs_f64();
-        (self.io.oracle.tally, verdict.map_err(|problem| format!("at {at:.3} s, {problem}")))
+        }
+    }
+
+    fn check_scenario(&self) -> Result<(), String> {
+        match self.scenario {
+            Scenario::Promises | Scenario::Arrays | Scenario::Traffic | Scenario::Scarcity => {
+                Ok(())
+            }
+            Scenario::Volumes => self.check_database(),
+            Scenario::Recovery => self.check_recovered(),
+        }
     }
 
     /// The server that leads under the highest ballot.
@@ -161,7 +225,7 @@ impl World {
         }
     }
 
-    fn handle(&mut self, event: Event) {
+    pub fn handle(&mut self, event: Event) {
         let node = match event {
             Event::Tick(node) | Event::Packet { to: node, .. } => Some(node),
             Event::Request { server, .. } => Some(Node::Server(server)),
@@ -173,11 +237,13 @@ impl World {
         match event {
             Event::Tick(node) => self.tick(node),
             Event::Packet { from, to, packet } => self.deliver(from, to, packet),
+            Event::Request { attempt, .. } if !self.io.oracle.knows(attempt.key) => {}
             Event::Request { server, attempt } => match &mut self.servers[server].running {
                 Some(server) => server.request(&mut self.io, attempt),
                 None => self.io.oracle.reply(&attempt, Reply::Unavailable),
             },
             Event::Work(index) => {
+                self.io.oracle.write_volumes(&mut self.machines);
                 self.machines[index].work(&mut self.io);
                 self.io.after(TICK, Event::Work(index));
             }
@@ -203,7 +269,13 @@ impl World {
 
     fn run_clients(&mut self) {
         let busy = self.io.now < CALM;
-        for attempt in self.clients.turn(&mut self.io, self.machines.len(), busy) {
+        match self.scenario {
+            Scenario::Promises | Scenario::Arrays | Scenario::Traffic | Scenario::Scarcity => {}
+            Scenario::Volumes => self.operate(busy),
+            Scenario::Recovery => self.drill(),
+        }
+        let invents = busy && matches!(self.scenario, Scenario::Promises | Scenario::Arrays);
+        for attempt in self.clients.turn(&mut self.io, self.machines.len(), invents) {
             // Any server takes a write, and forwards it to whichever it last heard leading.
             let entry = self.io.random.random_range(0..self.servers.len());
             let raft = self.servers[entry].running.as_ref().map(|server| &server.raft);

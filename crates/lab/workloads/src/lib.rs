@@ -8,6 +8,7 @@ pub mod batch;
 mod flags;
 mod http;
 pub mod load;
+pub mod numbered;
 mod otlp;
 pub mod service;
 pub mod spans;
@@ -36,6 +37,8 @@ pub enum Command {
     Load(load::Options),
     /// Export made-up spans at a high rate, with totals that can be worked out exactly.
     Spans(spans::Options),
+    /// Send and serve numbered requests, and tell a recorder of each.
+    Numbered(numbered::Options),
 }
 
 /// Runs one of this crate's subcommands.
@@ -45,6 +48,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Batch(options) => batch::run(options),
         Command::Sink { listen } => batch::run_sink(listen),
         Command::Load(options) => load::run(options),
+        Command::Numbered(options) => numbered::run(&options),
         Command::Spans(options) => spans::run(&options),
     }?;
     Ok(ExitCode::SUCCESS)

@@ -7,7 +7,7 @@ use crate::keeper::Launch;
 ///
 /// The line goes first, so that a job called `redis` finds itself by name too.
 pub fn entries(launch: &Launch, user: u32) -> [(&'static str, String); 2] {
-    let name = &launch.job_name;
+    let name = launch.job_name.name();
     let home = launch.environment.get("HOME").map(|home| home.expose());
     // The file has no way to escape its separators, and everyone in the task may read it.
     let is_plain = |home: &&str| {

@@ -13,6 +13,7 @@ use tailbound_transport::clock;
 use tokio::task::JoinHandle;
 
 use crate::{
+    delivery::cache::Cache,
     disk::{Culprit, Shortage},
     folder::Folder,
     litter::{self, Piece},
@@ -94,12 +95,17 @@ impl DiskWatch {
     }
 
     /// Makes room if the disk is short of it.
-    pub fn relieve(&mut self, residents: &mut Residents) {
+    pub fn relieve(&mut self, residents: &mut Residents, cache: &Cache) {
         let Some(shortage) = self.shortage.filter(|_| self.survey.is_empty()) else { return };
         residents.expire_logs_for(&shortage);
         let (holders, leaving) = residents.holders();
-        let root = self.folder.root().to_owned();
-        let survey = move || shortage.culprits(&holders, &leaving, || Shortage::at(&root));
+        let (root, cache) = (self.folder.root().to_owned(), cache.clone());
+        let survey = move || {
+            if cache.drop_idle_while(|_| Shortage::at(&root).is_some()) {
+                return Vec::new();
+            }
+            shortage.culprits(&holders, &leaving, || Shortage::at(&root))
+        };
         self.survey.push(tokio::task::spawn_blocking(survey));
     }
 

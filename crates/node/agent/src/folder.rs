@@ -11,10 +11,10 @@
 //! private/speeds               what best-effort jobs use when they are free
 //! private/volume-disk          where the volumes' disk was mounted
 //! private/missing/VOLUME       keeps a replica from starting on half a copy of its data
-//! private/handover             which requests have been counted at tasks' ports
-//! private/learned              what the next agent could not learn again at those ports
+//! private/learned              what the next agent could not learn again at tasks' ports
 //! private/unsent/START         measurements that a server lacks, by the agent's start
 //! private/unsent.spare-N       room for them on a full disk
+//! private/downloads/           the cache of what jobs `fetch`
 //! private/keeper.{sock,lock,log}
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
@@ -23,10 +23,14 @@
 //! private/tasks/TASK/overran   left by the keeper or its reaper if the task outlived its `timeout`
 //! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
+//! private/tasks/TASK/output.stage     a FIFO for what is on its way from there to the log
 //! private/tasks/TASK/output.bookmark  how far that has been copied
+//! private/tasks/TASK/fetched-DIGEST   a hard link to each of its downloads
+//! private/tasks/TASK/secrets   a link to its secret files, which are in memory
 //! private/tasks/TASK/bundle/   its container's configuration
 //! private/logs/TASK/OFFSET     its output from that byte on
-//! private/logs/TASK/no-nuls    says that the task has printed none
+//! private/logs/TASK/OFFSET.nuls  which NULs in there the task printed itself
+//! private/logs/TASK/id         a link to a random number, which readers' cursors name
 //! private/logs/TASK/bookmark   moved here at its end, if it counts output that was dropped
 //! ```
 
@@ -49,12 +53,13 @@ use rustix::{
     process::geteuid,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use tailbound_migration::agent::File as Earlier;
 use tailbound_model::{HostName, TaskId};
 
 use crate::disk::Shortage;
 
-/// Leads every stored value that has not changed since the first release.
-const FORMAT: u8 = 1;
+/// Leads every stored value. Fields are numbered, so adding one does not change it.
+const FORMAT: u8 = 2;
 const BLOCK_BYTES: usize = 4096;
 
 /// What the keeper and a teardown need to know of the host.
@@ -270,6 +275,18 @@ impl Folder {
         self.logs(task).join("bookmark")
     }
 
+    pub fn downloads(&self) -> PathBuf {
+        self.0.join("private/downloads")
+    }
+
+    pub fn fetched(&self, task: TaskId, digest: &str) -> PathBuf {
+        self.task(task).join(format!("fetched-{digest}"))
+    }
+
+    pub fn secrets(&self, task: TaskId) -> PathBuf {
+        self.task(task).join("secrets")
+    }
+
     pub fn bundle(&self, task: TaskId) -> PathBuf {
         self.task(task).join("bundle")
     }
@@ -340,12 +357,12 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 }
 
 pub fn encode_as(format: u8, value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, vec![format]).expect("every stored type can be encoded")
+    tailbound_codec::append(value, vec![format])
 }
 
 pub fn decode_as<T: DeserializeOwned>(format: u8, bytes: &[u8]) -> io::Result<T> {
     match bytes.strip_prefix(&[format]) {
-        Some(rest) => postcard::from_bytes(rest).map_err(io::Error::other),
+        Some(rest) => Ok(tailbound_codec::decode(rest)?),
         None => Err(io::Error::other(format!("it is not in format {format}"))),
     }
 }
@@ -380,8 +397,22 @@ pub fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
     File::options().create(true).truncate(false).write(true).open(path)?.write_all(bytes)
 }
 
-pub fn load<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
-    decode(&fs::read(path)?)
+/// The contents of one kind of file.
+pub trait Kept: Serialize + DeserializeOwned {
+    /// The same file as releases 0.1 to 0.3 wrote it.
+    const EARLIER: Earlier;
+}
+
+impl Kept for Setup {
+    const EARLIER: Earlier = Earlier::Setup;
+}
+
+pub fn load<T: Kept>(path: &Path) -> io::Result<T> {
+    let bytes = fs::read(path)?;
+    match bytes.first() {
+        Some(&FORMAT) => decode(&bytes),
+        _ => T::EARLIER.read(&bytes).map_err(io::Error::other),
+    }
 }
 
 /// Takes the lock at `path` until the file is dropped, or returns `None` if another process has it.

@@ -14,6 +14,10 @@ pub struct Latest {
     version: Version,
 }
 
+impl folder::Kept for Version {
+    const EARLIER: folder::Earlier = folder::Earlier::Latest;
+}
+
 impl Latest {
     /// A host that has adopted no task has nothing to lose, and follows whoever it reaches.
     pub fn load(folder: &Folder, has_tasks: bool) -> Self {
@@ -34,7 +38,8 @@ impl Latest {
             return false;
         }
         self.version = version;
-        if let Err(error) = folder::store(&self.path, &version) {
+        // One short write cannot be torn, and a busy host gets two assignments for each batch task.
+        if let Err(error) = folder::overwrite(&self.path, &folder::encode(&version)) {
             tracing::debug!("cannot note the assignment's version: {error}");
         }
         true

@@ -14,6 +14,8 @@ use tailbound_wire::{TaskAssignment, UserNumber};
 
 use crate::{
     container,
+    delivery::Delivery,
+    folder::Folder,
     keeper::Launch,
     ports::{Exhausted, PortRange, Taken},
 };
@@ -49,12 +51,17 @@ pub fn key(task: TaskId, assignment: &TaskAssignment) -> TaskKey {
 /// What becomes of a launch that could not be readied.
 pub fn failure(error: &anyhow::Error) -> Exit {
     use libc::{EAGAIN, EDQUOT, EIO, EMFILE, ENFILE, ENOMEM, ENOSPC, EROFS};
-    let code = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>()?.raw_os_error());
+    let code = os_error(error);
     let is_lacking =
         matches!(code, Some(ENOSPC | EDQUOT | EIO | EROFS | EMFILE | ENFILE | ENOMEM | EAGAIN));
     let is_hindered = is_lacking || error.is::<Exhausted>() || error.is::<Taken>();
     let exit = if is_hindered { Exit::Hindered } else { Exit::NotStarted };
     exit(format!("cannot start: {error:#}"))
+}
+
+/// The system's error number behind `error`, if there is one.
+pub fn os_error(error: &anyhow::Error) -> Option<i32> {
+    error.chain().find_map(|cause| cause.downcast_ref::<io::Error>()?.raw_os_error())
 }
 
 /// Whether this process may take on the jobs' user ids: root may, unless it is root only of a user
@@ -92,23 +99,25 @@ impl Launcher {
         &self,
         (task, attempt): (TaskId, u32),
         assignment: &TaskAssignment,
-        ports: &Ports,
-        (work, volumes): (&Path, &[(String, PathBuf)]),
+        (ports, addresses): (&Ports, &[(String, String)]),
+        (folder, volumes): (&Folder, &[(String, PathBuf)]),
         tracing: Vec<(String, String)>,
     ) -> Launch {
         let template = &assignment.template;
         let mut given = port_variables(ports);
+        given.extend_from_slice(addresses);
         given.extend(
             volumes.iter().map(|(name, path)| (volume_variable(name), path.display().to_string())),
         );
-        let work = work.display().to_string();
+        let work = folder.work(task).display().to_string();
         // An image brings its own `PATH` and `LANG`, and has a `/tmp` of its own.
         let defaults: &[(&str, &str)] = match template.image {
             Some(_) => &[("HOME", container::WORK)],
             None => &[("PATH", PATH), ("HOME", &work), ("TMPDIR", &work), ("LANG", "C.UTF-8")],
         };
         let facts = [
-            ("USER", assignment.job_name.to_string()),
+            ("USER", assignment.job_name.name().to_owned()),
+            ("TAILBOUND_TEAM", assignment.job_name.team().to_owned()),
             ("TAILBOUND_JOB", assignment.job_name.to_string()),
             ("TAILBOUND_HOST", self.host.to_string()),
             ("TAILBOUND_HOST_ADDRESS", self.address.clone()),
@@ -126,6 +135,9 @@ impl Launcher {
         // Later entries win.
         let plain = (defaults.iter().map(owned))
             .chain(facts.map(|(name, value)| (name.into(), value)))
+            .chain(
+                assignment.batch.then(|| ("TAILBOUND_RUN_ID".into(), assignment.run.to_string())),
+            )
             .chain(settings.map(|(name, value)| (name, expand(&value, &given))))
             .chain(given.clone());
         let plain = plain.map(|(name, value)| (name, Secret::new(value)));
@@ -149,6 +161,8 @@ impl Launcher {
             job_name: assignment.job_name.clone(),
             namespaces: self.namespaces,
             container: None,
+            delivery: Delivery::new((folder, task), template, |text| expand(text, &given)),
+            is_held: false,
             secrets: assignment.secrets.values().cloned().collect(),
         }
     }

@@ -14,9 +14,12 @@
 mod accounts;
 mod awake;
 mod container;
+mod delivery;
 mod disk;
 mod disk_watch;
+mod exec;
 mod folder;
+mod inspection;
 mod keeper;
 mod latest;
 mod launch;
@@ -27,8 +30,10 @@ mod metrics;
 mod options;
 mod ports;
 mod probe;
+mod questions;
 mod record;
 mod residents;
+mod router;
 mod startup;
 mod supervisor;
 mod teardown;
@@ -79,6 +84,32 @@ pub enum Command {
         /// The host's task folder
         folder: PathBuf,
     },
+    /// Keep the router's sockets open and a worker on them; started by the agent
+    #[command(hide = true)]
+    AgentRouter {
+        /// The host's task folder
+        folder: PathBuf,
+        /// The router's port
+        port: u16,
+        /// Answer other hosts over IPv6
+        #[arg(long)]
+        ipv6: bool,
+    },
+    /// Route the calls of a host's tasks; started by `agent-router`
+    #[command(hide = true)]
+    AgentRouterWorker {
+        /// The router's folder
+        folder: PathBuf,
+    },
+    /// Run a command inside a task; started by the agent
+    #[command(hide = true)]
+    AgentExec {
+        /// The host's task folder
+        folder: PathBuf,
+        /// The program and its arguments
+        #[arg(last = true, required = true)]
+        command: Vec<String>,
+    },
     /// Be process 1 of a container; started by its keeper
     #[command(hide = true)]
     AgentInit {
@@ -97,7 +128,16 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             teardown::run(name, data_dir, task_dir.as_deref(), with_volumes)
         }
         Command::AgentInit { bundle, name } => return container::init::run(&bundle, &name),
+        Command::AgentExec { folder, command } => {
+            return exec::helper::run(&Folder::at(folder), &command);
+        }
         Command::AgentReaper { folder } => return keeper::reaper::run(&Folder::at(folder)),
+        Command::AgentRouter { folder, port, ipv6 } => {
+            router::hold(&Folder::at(folder), port, ipv6)
+        }
+        Command::AgentRouterWorker { folder } => {
+            tailbound_router::holder::work(tailbound_router::Folder::open(&folder)?)
+        }
         Command::AgentKeeper { folder } => keeper::run(Folder::at(folder)),
     }?;
     Ok(ExitCode::SUCCESS)

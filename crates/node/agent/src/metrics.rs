@@ -12,11 +12,12 @@ use prometheus_client::{
     },
     registry::Registry,
 };
-use tailbound_guard::Guard;
 use tailbound_hierarchy::Uplink;
 use tailbound_model::TaskId;
 use tailbound_transport::{clock, daemon};
 use tailbound_wire::{Ending, Phase, TaskStatus, Throttle};
+
+use crate::inspection::Inspector;
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -28,7 +29,8 @@ pub struct Metrics {
     pub keeper_restarts: Counter,
     pub keeper_floors: Counter,
     endings: Family<Label, Counter>,
-    phases: Arc<Mutex<BTreeMap<TaskId, &'static str>>>,
+    /// Each with the task's restarts.
+    phases: Arc<Mutex<BTreeMap<TaskId, (&'static str, u32)>>>,
 }
 
 impl Metrics {
@@ -39,6 +41,7 @@ impl Metrics {
             Phase::Running { ready: false, .. } => "unready",
             Phase::Backoff { .. } => "backoff",
             Phase::Declined { .. } => "declined",
+            Phase::Starting => "starting",
             Phase::Ended(ending) => {
                 let ending = match ending {
                     Ending::Succeeded => "succeeded",
@@ -50,7 +53,7 @@ impl Metrics {
                 return self.forget(status.task);
             }
         };
-        self.phases.lock().insert(status.task, phase);
+        self.phases.lock().insert(status.task, (phase, status.restarts));
     }
 
     pub fn forget(&self, task: TaskId) {
@@ -61,14 +64,14 @@ impl Metrics {
     pub async fn serve(
         &self,
         address: SocketAddr,
-        guard: Guard,
+        inspector: Inspector,
         uplink: Uplink,
     ) -> anyhow::Result<()> {
         let metrics = self.clone();
-        daemon::serve_metrics(address, move || metrics.render(&guard, &uplink)).await
+        daemon::serve_metrics(address, move || metrics.render(&inspector, &uplink)).await
     }
 
-    fn render(&self, guard: &Guard, uplink: &Uplink) -> String {
+    fn render(&self, inspector: &Inspector, uplink: &Uplink) -> String {
         let mut registry = Registry::with_prefix("tailbound_agent");
         for (name, help, counter) in [
             ("launches", "Processes started, restarts included", &self.launches),
@@ -85,11 +88,15 @@ impl Metrics {
         registry.register("tasks_ended", "Tasks that ended", self.endings.clone());
         let tasks = Family::<Label, Gauge>::default();
         for phase in ["ready", "unready", "backoff", "declined"] {
-            let count = self.phases.lock().values().filter(|seen| **seen == phase).count();
+            let count = self.phases.lock().values().filter(|seen| seen.0 == phase).count();
             tasks.get_or_create(&[("phase", phase)]).set(count as i64);
         }
         registry.register("tasks", "Tasks on this host", tasks);
 
+        inspector.register_tasks(&mut registry, |task| Some(self.phases.lock().get(&task)?.1));
+        inspector.register_routes(&mut registry);
+
+        let guard = &inspector.guard;
         let (now, link, stats) = (clock::now(), uplink.stats(), guard.stats());
         let throttle = match stats.throttle {
             Throttle::None => 0.0,

@@ -3,6 +3,7 @@
 use std::{
     io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    ops::RangeInclusive,
     os::{
         fd::OwnedFd,
         linux::net::SocketAddrExt,
@@ -16,6 +17,9 @@ use rustix::{
     io::Errno,
     net::{AddressFamily, SocketFlags, SocketType},
 };
+
+/// Ports below 1024 that no common service uses.
+const PRIVILEGED: [RangeInclusive<u16>; 2] = [914..=952, 803..=827];
 
 /// The ports that a host gives out, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,9 +44,8 @@ impl PortRange {
 
     /// Whether the kernel may give some of these ports to outgoing connections.
     pub fn is_ephemeral(self) -> bool {
-        let kernel = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
-        let kernel = kernel.ok().and_then(|text| text.trim().replace('\t', "-").parse().ok());
-        kernel.is_some_and(|Self { first, last }| first <= self.last && self.first <= last)
+        let kernel = tailbound_isolation::ephemeral_ports();
+        kernel.is_some_and(|kernel| *kernel.start() <= self.last && self.first <= *kernel.end())
     }
 }
 
@@ -59,7 +62,7 @@ impl FromStr for PortRange {
                 Err("tasks may not listen below port 1024".into())
             }
             Some(Self { first, last }) if first >= last => {
-                Err("give the lower port first, and two ports or more: the agent takes one".into())
+                Err("give the lower port first, and two ports or more: the agent takes some".into())
             }
             Some(range) => Ok(range),
         }
@@ -117,7 +120,7 @@ pub fn span_address(port: u16) -> SocketAddr {
 
 /// The port for spans: the one that running tasks send to, unless something has taken it meanwhile.
 pub fn claim_for_spans(in_use: Option<u16>, range: PortRange) -> anyhow::Result<Claim> {
-    let Some(port) = in_use else { return Claim::any(range) };
+    let Some(port) = in_use else { return new_for_spans(range) };
     let kept = Claim::exactly(port).and_then(|claim| {
         tailbound_ingest::reserve(span_address(port))?;
         Ok(claim)
@@ -126,8 +129,14 @@ pub fn claim_for_spans(in_use: Option<u16>, range: PortRange) -> anyhow::Result<
         tracing::warn!(
             "port {port} was taken ({error:#}), so running tasks' spans are lost until they restart"
         );
-        Claim::any(range)
+        new_for_spans(range)
     })
+}
+
+/// Whoever binds the port is sent every task's spans and tokens. So an agent with the right takes one
+/// that no task may bind, even while the agent and its keeper are both dead.
+fn new_for_spans(range: PortRange) -> anyhow::Result<Claim> {
+    Claim::first_of(PRIVILEGED.into_iter().flatten()).map_or_else(|| Claim::any(range), Ok)
 }
 
 fn is_held(port: u16) -> bool {

@@ -12,12 +12,13 @@ use anyhow::{Context, ensure};
 use tailbound_guard::{Guard, Watched};
 use tailbound_isolation::{Isolation, Signal, TaskGroup, TaskKey};
 use tailbound_lifecycle::{Company, Exit, Memo, Overrun, Ports, Reached};
-use tailbound_model::{JobId, Millicores, Mono, Resources, Secret, TaskId};
+use tailbound_model::{JobId, Memory, Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
 use tailbound_wire::{Assignment, Notice, VolumeId};
 
 use crate::{
     container,
+    delivery::secrets,
     disk::{Holder, Shortage},
     folder::{self, Folder},
     keeper::{self, Aftermath, Launch},
@@ -25,6 +26,7 @@ use crate::{
     logs::Retention,
     ports::{Claim, PortRange},
     record::Record,
+    router::Router,
     tree,
     volumes::{Survey, Volumes},
 };
@@ -47,6 +49,8 @@ struct Tenant {
     overflowing: bool,
     /// The most CPU time that was seen of it, where that goes with its processes.
     cpu_seen: Duration,
+    /// Whether it was launched ahead, and has not begun. Nothing of it is measured meanwhile.
+    is_held: bool,
 }
 
 /// Every task that has been launched on this host and not yet forgotten.
@@ -60,6 +64,7 @@ pub struct Residents {
     strays: Vec<TaskGroup>,
     retention: Retention,
     volumes: Volumes,
+    router: Router,
 }
 
 impl Residents {
@@ -70,7 +75,7 @@ impl Residents {
         isolation: Isolation,
         guard: Guard,
         launcher: Launcher,
-        volumes: Volumes,
+        (volumes, router): (Volumes, Router),
     ) -> Self {
         [folder.tasks(), folder.all_logs()]
             .iter()
@@ -79,6 +84,7 @@ impl Residents {
         let mut residents = BTreeMap::new();
         for task in folder::numbered(&folder.tasks()).into_iter().map(TaskId) {
             let Some(record) = records.remove(&task) else {
+                secrets::remove(&folder, task);
                 discard(folder.task(task));
                 continue;
             };
@@ -103,7 +109,7 @@ impl Residents {
             }
         }
         container::remove_strays(folder.clone());
-        Self { folder, isolation, guard, launcher, residents, strays, retention, volumes }
+        Self { folder, isolation, guard, launcher, residents, strays, retention, router, volumes }
     }
 
     pub fn memos(&self) -> impl Iterator<Item = (TaskId, &Memo)> {
@@ -159,10 +165,14 @@ impl Residents {
 
     /// What the task's limits have done to its present launch.
     pub fn reached(&self, task: TaskId) -> Reached {
-        self.group(task).map_or_else(
-            |_| Reached::default(),
-            |group| Reached { killed: group.oom_kills(), refused: group.refused_forks() },
-        )
+        let Ok(group) = self.group(task) else { return Reached::default() };
+        let killed = group.oom_kills();
+        let host_ran_out = killed > 0 && !group.ran_out_of_own_memory();
+        Reached { killed, host_ran_out, refused: group.refused_forks() }
+    }
+
+    pub fn left_in_memory(&self) -> Memory {
+        self.isolation.left_in_memory()
     }
 
     /// Kills what no record explains. Returns whether all of it is gone.
@@ -178,8 +188,9 @@ impl Residents {
             let record = Record { memo: memo.clone(), ports: None, token };
             Tenant::new(record, group, Vec::new())
         });
+        let is_news = memo.adds_to(&resident.record.memo);
         resident.record.memo = memo;
-        if resident.record.ports.is_some() {
+        if is_news && resident.record.ports.is_some() {
             resident.record.store(&self.folder.record(task))?;
         }
         Ok(())
@@ -213,6 +224,18 @@ impl Residents {
         }
     }
 
+    /// Divides the CPU that is left between the best-effort jobs.
+    pub fn weigh_best_effort(&self) {
+        let running = self.residents.values().filter(|it| it.watched && !it.group.key().committed);
+        for (job, weight) in
+            tailbound_lifecycle::job_weights(running.map(|it| &it.record.memo.assignment))
+        {
+            if let Err(error) = self.isolation.batch_job(job).set_weight(weight) {
+                tracing::debug!(%job, %error, "cannot set a job's CPU weight");
+            }
+        }
+    }
+
     /// Without cgroups nothing remembers an ended task's CPU time, so batch tasks' is read while they run.
     pub fn note_cpu_times(&mut self) {
         if self.isolation.backend().starts_with("cgroup") {
@@ -226,16 +249,33 @@ impl Residents {
         }
     }
 
-    /// The slow work that [`Self::prepare`] needs the result of, if the task's volumes are a copy.
-    pub fn survey_copy(&self, task: TaskId) -> Option<impl FnOnce() -> Survey + use<>> {
-        self.volumes.survey_copy(&self.residents.get(&task)?.record.memo.assignment)
+    /// Which launch of the task this is, if it is best-effort.
+    pub fn best_effort_launch(&self, task: TaskId) -> Option<u32> {
+        let resident = self.residents.get(&task).filter(|it| !it.group.key().committed)?;
+        Some(resident.record.memo.attempt)
+    }
+
+    /// Each running best-effort task, with its launch and that launch's CPU time.
+    pub fn cpu_times(&self) -> impl Iterator<Item = (TaskId, u32, Duration)> {
+        let running = self.residents.iter().filter(|(_, resident)| resident.watched);
+        running.filter_map(|(task, resident)| {
+            Some((*task, self.best_effort_launch(*task)?, resident.group.cpu_time().ok()?))
+        })
+    }
+
+    /// The slow work that [`Self::prepare`] needs the result of, if the task's volumes exist.
+    pub fn survey_volumes(
+        &self,
+        task: TaskId,
+    ) -> Option<impl Future<Output = anyhow::Result<Survey>> + use<>> {
+        self.volumes.survey(&self.residents.get(&task)?.record.memo.assignment)
     }
 
     /// Readies everything that the task's next process needs, but for the image that is returned.
     pub fn prepare(
         &mut self,
         task: TaskId,
-        copy: &Survey,
+        survey: Option<&Survey>,
     ) -> anyhow::Result<(Launch, Option<container::Image>)> {
         let resident = self.residents.get_mut(&task).context("the task has no record")?;
         let (assignment, attempt) =
@@ -243,8 +283,10 @@ impl Residents {
         let template = &assignment.template;
         let missing =
             template.secrets.iter().find(|(name, _)| !assignment.secrets.contains_key(*name));
-        if let Some((variable, secret)) = missing {
-            anyhow::bail!("the secret {secret}, for {variable}, does not exist");
+        let missing_file =
+            template.secret_files().find(|(path, _)| !assignment.secret_files.contains_key(*path));
+        if let Some((place, secret)) = missing.or(missing_file) {
+            anyhow::bail!("the secret {secret}, for {place}, does not exist");
         }
         let ports = match resident.record.ports.clone() {
             Some(ports) => ports,
@@ -267,21 +309,31 @@ impl Residents {
         (DirBuilder::new().recursive(true).mode(0o700).create(&work))
             .and_then(|()| std::os::unix::fs::chown(&work, user, user))
             .context("the host cannot make the task's working folder")?;
-        let volumes = self.volumes.open(&assignment, user, copy)?;
+        secrets::store((&self.folder, task), &assignment.secret_files, user)
+            .context("the host cannot keep the task's secret files")?;
+        let volumes = self.volumes.open(&assignment, user, survey)?;
         let job_is_new = !resident.group.job_exists();
         resident.group.create(Resources { cpu: assignment.cpu, memory: template.memory })?;
         resident.group.limit_processes(template.max_processes)?;
+        let addresses = self.router.admit(task, &assignment, &ports)?;
         (resident.weight, resident.aftermath) = (None, None);
         let watched = resident.watch(&self.guard, clock::now(), job_is_new);
         let image = template.image.clone();
-        let mounts = volumes.iter().flat_map(|it| self.volumes.paths_of(&it.1)).collect();
+        let mut mounts = Vec::from_iter(volumes.iter().flat_map(|it| self.volumes.paths_of(&it.1)));
         let (launcher, guard) = (self.launcher.clone(), self.guard.clone());
-        let timeout = assignment.timeout;
+        let (folder, timeout) = (self.folder.clone(), assignment.timeout);
         let launch_over = Box::new(move |inherited: &_| {
             let tracing = guard.variables(&watched, inherited);
-            launcher.launch((task, attempt), &assignment, &ports, (&work, &volumes), tracing)
+            launcher.launch(
+                (task, attempt),
+                &assignment,
+                (&ports, &addresses),
+                (&folder, &volumes),
+                tracing,
+            )
         });
         let launch = launch_over(&BTreeMap::new());
+        mounts.extend(launch.delivery.secrets.clone());
         ensure!(image.is_some() || !launch.command.is_empty(), "the job has no command");
         Ok((launch, image.map(|name| container::Image { name, mounts, timeout, launch_over })))
     }
@@ -299,20 +351,25 @@ impl Residents {
     }
 
     /// Deletes the volumes that are ordered gone, once no task has them, and tells of any change.
-    pub fn tend_volumes(
-        &mut self,
-        now: Mono,
-        (lingering, has_unlisted): (Vec<VolumeId>, bool),
-    ) -> Option<Notice> {
-        self.volumes.note_lingering(lingering, has_unlisted);
+    pub fn tend_volumes(&mut self, now: Mono, lingering: Vec<VolumeId>) -> Option<Notice> {
+        self.volumes.note_lingering(lingering);
         let uses =
             || self.residents.values().filter_map(|it| it.record.memo.assignment.volume.as_ref());
         self.volumes.tend(now, |id| !self.strays.is_empty() || uses().any(|used| used.id == *id))
     }
 
-    /// Has the guard measure a process that an earlier agent launched.
+    pub fn set_held(&mut self, task: TaskId, is_held: bool) {
+        self.residents.entry(task).and_modify(|resident| resident.is_held = is_held);
+    }
+
+    pub fn is_held(&self, task: TaskId) -> bool {
+        self.residents.get(&task).is_some_and(|resident| resident.is_held)
+    }
+
+    /// Has the guard measure a process that was held, or that an earlier agent launched.
     pub fn ensure_watched(&mut self, task: TaskId, started: Mono) {
         if let Some(resident) = self.residents.get_mut(&task).filter(|resident| !resident.watched) {
+            resident.is_held = false;
             resident.watch(&self.guard, started, false);
             if resident.record.memo.asked.is_some() {
                 self.guard.stopping(task);
@@ -367,17 +424,18 @@ impl Residents {
         }
         // This fails for a moment while the kernel lets go of a process, and is then tried again.
         resident.group.remove().ok()?;
-        self.volumes.close(&resident.record.memo.assignment);
-        Some((out_of_memory, cpu))
+        Some((out_of_memory, cpu.filter(|_| !resident.is_held)))
     }
 
     pub fn forget(&mut self, task: TaskId) {
         if self.is_container(task) {
             container::remove(&self.folder, task);
         }
+        self.router.release(task);
         self.residents.remove(&task);
         keeper::keep_last_bookmark(&self.folder, task);
         self.retention.retire(clock::now(), self.folder.logs(task));
+        secrets::remove(&self.folder, task);
         let _ = tree::remove(&self.folder.task(task));
         discard(self.folder.work(task));
     }
@@ -420,6 +478,7 @@ impl Tenant {
             aftermath,
             overflowing,
             cpu_seen: Duration::ZERO,
+            is_held: false,
         }
     }
 
@@ -441,7 +500,7 @@ impl Tenant {
     }
 
     fn watch(&mut self, guard: &Guard, started: Mono, job_is_new: bool) -> Watched {
-        self.watched = true;
+        self.watched = !self.is_held;
         let assignment = &self.record.memo.assignment;
         let watched = Watched {
             key: self.group.key(),
@@ -456,7 +515,9 @@ impl Tenant {
             job_is_new,
             priors: assignment.priors.to_vec(),
         };
-        guard.watch(watched.clone());
+        if self.watched {
+            guard.watch(watched.clone());
+        }
         watched
     }
 }

@@ -4,7 +4,6 @@ use std::{cell::OnceCell, fs::File, pin::pin};
 
 use anyhow::Context;
 use tailbound_guard::Guard;
-use tailbound_hierarchy::LogRequest;
 use tailbound_isolation::{Home, Isolation, Link};
 use tailbound_lifecycle::Lifecycle;
 use tailbound_model::{HostName, Incarnation, Memory, Resources};
@@ -13,14 +12,13 @@ use tailbound_transport::{
     enrol::{JoinToken, Node},
 };
 use tailbound_wire::Hello;
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    sync::mpsc,
-};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     Options,
+    exec::Sessions,
     folder::{self, Folder, Setup},
+    inspection::Inspector,
     keeper,
     launch::{self, Launcher},
     load_test::LoadTester,
@@ -28,17 +26,16 @@ use crate::{
     metrics::Metrics,
     ports,
     probe::Prober,
+    questions,
     record::Record,
     residents::Residents,
+    router::{Router, Seat},
     supervisor::{self, Parts},
     teardown,
     unsent::Spool,
     uplink,
     volumes::{Place, Volumes},
 };
-
-/// The most that one log query returns.
-const MAX_LOG_CHUNK: u64 = 1 << 20;
 
 /// Runs an agent until SIGINT or SIGTERM, which leave its tasks running, or SIGUSR1, which stops them.
 pub fn run(options: Options) -> anyhow::Result<()> {
@@ -87,30 +84,17 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let adopting = !folder::numbered(&folder.tasks()).is_empty();
     let in_use = earlier.as_ref().filter(|_| adopting).map(|setup| setup.otlp_port);
     let otlp = ports::claim_for_spans(in_use, options.ports)?;
-    let link = options.shape.clone().map(|interface| Link { interface, mbit: options.shape_mbit });
-    let config =
-        tailbound_isolation::Config { key: folder.key(), cpus: options.cpus.clone(), link };
-    let own = Home::own().with_batch(options.batch_cgroup.as_deref());
-    let own = own.with_committed(options.committed_cgroup.as_deref());
-    let stored = earlier.as_ref().map(folder::encode);
-    let (isolation, home) = open_groups(&folder, &config, own, earlier)?;
-    let data_dir = dir.path().to_owned();
-    let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port: otlp.port };
-    let written = folder::store(&folder.setup(), &setup);
-    // An agent must be able to return to its tasks on a full disk.
-    if stored != Some(folder::encode(&setup)) {
-        written.context("cannot write to the task folder")?;
-    }
+    let isolation = set_up(&options, &folder, earlier, (dir.path(), cluster, otlp.port))?;
 
     logs::mend_all(&folder);
     let launcher = launcher(&options, host).await?;
-    let hello = hello(&options, &launcher, &isolation, &folder);
+    let seat = Seat::find(&folder, &launcher.address, options.ports).await?;
+    let hello = Hello { router_port: seat.port, ..hello(&options, &launcher, &isolation, &folder) };
     let lifecycle = Lifecycle::new(hello.capacity.memory, options.drain_delay);
     let (host, incarnation) = (hello.host.clone(), hello.incarnation);
     let turns = uplink::Turns::default();
     let (uplink, queries) = uplink::start(identity, options.relays.clone(), hello, turns.clone())?;
     let spool = Spool::start(folder.unsent(), incarnation, uplink.clone());
-    tokio::spawn(answer_log_queries(folder.clone(), queries));
 
     let listen = ports::span_address(otlp.port);
     let (guard, evictions) = Guard::start(tailbound_guard::Config {
@@ -130,15 +114,25 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     })
     .with_context(|| format!("cannot receive spans on {listen}"))?;
     let (guard, _) = started.get_or_init(|| (guard, spool));
+    let inspector = Inspector { guard: guard.clone(), isolation: isolation.clone() };
+    let sessions = Sessions::new(folder.clone(), isolation.clone(), launcher.clone());
+    tokio::spawn(questions::answer_all(folder.clone(), inspector.clone(), sessions, queries));
     let metrics = Metrics::default();
     if let Some(address) = options.metrics {
-        metrics.serve(address, guard.clone(), uplink.clone()).await?;
+        metrics.serve(address, inspector, uplink.clone()).await?;
     }
     let prober = Prober::new(&launcher.address);
     let address = launcher.address.clone();
     let tester = LoadTester::new(address, isolation.clone(), guard.clone(), uplink.clone());
-    let residents =
-        Residents::recover(folder.clone(), records, isolation, guard.clone(), launcher, volumes);
+    let router = Router::start(folder.clone(), seat, uplink.clone(), isolation.clone(), &records)?;
+    let residents = Residents::recover(
+        folder.clone(),
+        records,
+        isolation,
+        guard.clone(),
+        launcher,
+        (volumes, router),
+    );
     let parts = Parts {
         folder,
         lifecycle,
@@ -154,6 +148,30 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     supervisor::run(parts, evictions).await?;
     guard.hand_over().await;
     Ok(())
+}
+
+/// Opens the host's groups, and records for the keeper and the next agent how it is set up.
+fn set_up(
+    options: &Options,
+    folder: &Folder,
+    earlier: Option<Setup>,
+    (data_dir, cluster, otlp_port): (&std::path::Path, String, u16),
+) -> anyhow::Result<Isolation> {
+    let link = options.shape.clone().map(|interface| Link { interface, mbit: options.shape_mbit });
+    let config =
+        tailbound_isolation::Config { key: folder.key(), cpus: options.cpus.clone(), link };
+    let own = Home::own().with_batch(options.batch_cgroup.as_deref());
+    let own = own.with_committed(options.committed_cgroup.as_deref());
+    let stored = earlier.as_ref().map(folder::encode);
+    let (isolation, home) = open_groups(folder, &config, own, earlier)?;
+    let data_dir = data_dir.to_owned();
+    let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port };
+    let written = folder::store(&folder.setup(), &setup);
+    // An agent must be able to return to its tasks on a full disk.
+    if stored != Some(folder::encode(&setup)) {
+        written.context("cannot write to the task folder")?;
+    }
+    Ok(isolation)
 }
 
 /// Enrolling voids the key of whoever has the name, so an agent must not enrol only to find that
@@ -240,7 +258,7 @@ fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation, folder: 
     };
     let mut missing_controls = isolation.missing_controls();
     if !launcher.separate_users {
-        missing_controls.push("a user for each job (tasks can read the agent's keys)".into());
+        missing_controls.push(tailbound_wire::NO_USERS.into());
     }
     if !launcher.namespaces {
         missing_controls.push("shared memory that ends with its task (needs CAP_SYS_ADMIN)".into());
@@ -278,6 +296,9 @@ fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation, folder: 
         labels,
         missing_controls,
         virtio,
+        version: tailbound_model::cluster_version::LATEST,
+        router_port: 0,
+        alive: None,
     }
 }
 
@@ -295,15 +316,4 @@ async fn address_towards(relays: &[String]) -> anyhow::Result<String> {
     anyhow::bail!(
         "there is no route to any relay, so this host's address is unknown; give --advertise"
     )
-}
-
-async fn answer_log_queries(folder: Folder, mut queries: mpsc::Receiver<LogRequest>) {
-    while let Some(LogRequest { query, reply }) = queries.recv().await {
-        let (folder, limit) = (folder.clone(), u64::from(query.limit).min(MAX_LOG_CHUNK));
-        let answer = tokio::task::spawn_blocking(move || {
-            let chunk = logs::answer(&folder, query.task, query.from, limit);
-            let _ = reply.send(chunk.map_err(|error| format!("cannot read the log: {error}")));
-        });
-        let _ = answer.await;
-    }
 }

@@ -15,12 +15,14 @@ use futures::{
 use tailbound_guard::{Eviction, Guard};
 use tailbound_hierarchy::Uplink;
 use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
-use tailbound_model::{JobId, Mono, TaskId, Version};
+use tailbound_model::{JobId, Memory, Mono, TaskId, Version};
 use tailbound_transport::clock;
+use tailbound_wire::CpuTime;
 use tokio::{signal::unix::Signal, sync::mpsc, time::MissedTickBehavior};
 
 use crate::{
     container,
+    delivery::cache::Cache,
     disk::Culprit,
     disk_watch::DiskWatch,
     folder::Folder,
@@ -63,13 +65,14 @@ struct Supervisor {
     applied: Version,
     probes: FuturesUnordered<LocalBoxFuture<'static, (TaskId, u32, Answer)>>,
     pulls: FuturesUnordered<Abortable<LocalBoxFuture<'static, Pulled>>>,
-    counts: FuturesUnordered<Abortable<LocalBoxFuture<'static, Counted>>>,
+    surveys: FuturesUnordered<Abortable<LocalBoxFuture<'static, Surveyed>>>,
     /// The launches that wait for either, and that the keeper has not heard of yet.
     pulling: BTreeMap<TaskId, AbortHandle>,
     disk: DiskWatch,
+    cache: Cache,
 }
 
-type Counted = (TaskId, u32, Survey);
+type Surveyed = (TaskId, u32, anyhow::Result<Survey>);
 type Pulled = (TaskId, u32, anyhow::Result<Launch>);
 
 /// The host as the lifecycle sees it.
@@ -83,6 +86,10 @@ impl Conditions for Measured<'_> {
     fn ports(&self, task: TaskId) -> Vec<u16> {
         let ports = self.2.ports(task).into_iter();
         ports.flat_map(|ports| ports.named.values().copied().chain([ports.main])).collect()
+    }
+
+    fn left_in_memory(&self) -> Memory {
+        self.2.left_in_memory()
     }
 
     fn free_ports(&self, most: usize) -> usize {
@@ -109,12 +116,13 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
         parts.lifecycle.adopt(task, memo.clone());
     }
     let (keeper, runs) = Client::connect(&parts.folder).await?;
-    let (chores, applied, probes, pulls, counts, pulling) = Default::default();
-    let disk = DiskWatch::new(parts.folder.clone());
+    let (chores, applied, probes, pulls, surveys, pulling) = Default::default();
+    let (disk, cache) = (DiskWatch::new(parts.folder.clone()), Cache::open(&parts.folder));
     let mut this =
-        Supervisor { parts, keeper, chores, applied, probes, pulls, counts, pulling, disk };
+        Supervisor { parts, keeper, chores, applied, probes, pulls, surveys, pulling, disk, cache };
     this.handle_update(runs);
     this.parts.guard.adopted_all();
+    this.parts.uplink.alive(this.parts.lifecycle.alive());
     let has_room = this.disk.look(clock::now()).is_none();
     this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
     this.parts.uplink.watched(Mono(0), Vec::new());
@@ -171,9 +179,9 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
                 this.pulling.remove(&task);
                 this.launch(task, attempt, launch);
             },
-            Some(counted) = this.counts.next() => if let Ok((task, attempt, copy)) = counted {
+            Some(surveyed) = this.surveys.next() => if let Ok((task, attempt, survey)) = surveyed {
                 this.pulling.remove(&task);
-                this.prepare(task, attempt, &copy);
+                this.handle_survey(task, attempt, survey);
             },
             Some((task, attempt, answer)) = this.probes.next() => {
                 this.parts.lifecycle.handle_answer(clock::now(), task, attempt, answer);
@@ -188,9 +196,16 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
 impl Supervisor {
     fn do_chores(&mut self) {
         self.parts.residents.weigh(clock::now());
+        self.parts.residents.weigh_best_effort();
         self.parts.tester.tend(&self.parts.residents);
         self.parts.residents.note_cpu_times();
         self.chores += 1;
+        if self.chores.is_multiple_of(CpuTime::INTERVAL.div_duration_f64(CHORE_INTERVAL) as u64) {
+            let Parts { residents, uplink, .. } = &self.parts;
+            residents
+                .cpu_times()
+                .for_each(|(task, launch, used)| uplink.cpu_time(task, launch, used));
+        }
         if self.chores.is_multiple_of(2) {
             self.keeper.send(Request::Heartbeat);
             self.parts.residents.expire_logs(clock::now());
@@ -199,7 +214,7 @@ impl Supervisor {
                 lifecycle.handle_limits(clock::now(), task, residents.reached(task));
             }
         }
-        self.disk.relieve(&mut self.parts.residents);
+        self.disk.relieve(&mut self.parts.residents, &self.cache);
     }
 
     async fn replace_keeper(&mut self) -> anyhow::Result<()> {
@@ -260,6 +275,7 @@ impl Supervisor {
         let Parts { lifecycle, residents, folder, .. } = &mut self.parts;
         match state {
             RunState::Launching => residents.ensure_watched(task, clock::now()),
+            RunState::Held => lifecycle.handle_held(clock::now(), task, attempt),
             RunState::Running { pid, started } => {
                 residents.ensure_watched(task, started);
                 let ports = residents.ports(task).cloned().unwrap_or_default();
@@ -282,20 +298,33 @@ impl Supervisor {
         }
     }
 
+    fn handle_survey(&mut self, task: TaskId, attempt: u32, survey: anyhow::Result<Survey>) {
+        match survey {
+            Ok(survey) => drop(self.prepare(task, attempt, Some(&survey))),
+            Err(error) => self.launch(task, attempt, Err(error)),
+        }
+    }
+
     /// Returns whether the launch went ahead at once, or failed.
-    fn prepare(&mut self, task: TaskId, attempt: u32, copy: &Survey) -> bool {
+    fn prepare(&mut self, task: TaskId, attempt: u32, survey: Option<&Survey>) -> bool {
         let Parts { residents, guard, folder, .. } = &mut self.parts;
-        match residents.prepare(task, copy) {
-            Ok((launch, image)) if image.is_some() || launch.key.committed => {
-                let (folder, guard) = (folder.clone(), guard.clone());
-                let pull: LocalBoxFuture<Pulled> = Box::pin(async move {
+        match residents.prepare(task, survey) {
+            Ok((launch, image))
+                if image.is_some()
+                    || launch.key.committed
+                    || launch.delivery.fetches().next().is_some() =>
+            {
+                let (folder, guard, cache) = (folder.clone(), guard.clone(), self.cache.clone());
+                let readied = async move {
+                    cache.provide(launch.job_name.team(), &launch.delivery).await?;
                     guard.until_tapped(task).await;
-                    let launch = match image {
+                    match image {
                         Some(image) => container::prepare(&folder, &image, launch).await,
                         None => Ok(launch),
-                    };
-                    (task, attempt, launch)
-                });
+                    }
+                };
+                let pull: LocalBoxFuture<Pulled> =
+                    Box::pin(async move { (task, attempt, readied.await) });
                 let (pull, handle) = abortable(pull);
                 self.pulls.push(pull);
                 self.pulling.insert(task, handle);
@@ -312,7 +341,8 @@ impl Supervisor {
         match launch {
             Ok(launch) => {
                 self.parts.metrics.launches.inc();
-                self.keeper.send(Request::Launch(Box::new(launch)));
+                let is_held = self.parts.residents.is_held(task);
+                self.keeper.send(Request::Launch(Box::new(Launch { is_held, ..launch })));
             }
             Err(error) => {
                 let exit = self.disk.excuse_launch(clock::now(), launch::failure(&error));
@@ -339,13 +369,17 @@ impl Supervisor {
                 }
             }
         }
-        let lingering = (self.parts.lifecycle.lingering(), self.parts.lifecycle.has_unlisted());
+        self.parts.uplink.alive(self.parts.lifecycle.alive());
+        if let Some(strays) = self.parts.lifecycle.take_strays() {
+            self.parts.uplink.strays(strays);
+        }
+        let lingering = self.parts.lifecycle.lingering();
         if let Some(notice) = self.parts.residents.tend_volumes(clock::now(), lingering) {
             self.parts.uplink.notice(notice);
         }
         if let Some(version) = self.parts.lifecycle.settled().filter(|v| *v != self.applied) {
             self.applied = version;
-            self.parts.guard.applied(version);
+            self.parts.guard.applied(version, self.parts.lifecycle.freezes_batch());
         }
     }
 
@@ -355,15 +389,19 @@ impl Supervisor {
             &mut self.parts;
         match action {
             Action::Remember(memo) => residents.remember(task, *memo)?,
+            Action::Release { .. } => {
+                residents.ensure_watched(task, clock::now());
+                self.keeper.send(Request::Release(task));
+            }
             Action::Launch { attempt } => {
-                let Some(count) = residents.survey_copy(task) else {
-                    return Ok(self.prepare(task, attempt, &Survey::default()));
+                residents.set_held(task, lifecycle.lacks_room(task));
+                let Some(survey) = residents.survey_volumes(task) else {
+                    return Ok(self.prepare(task, attempt, None));
                 };
-                let count = tokio::task::spawn_blocking(count);
-                let count: LocalBoxFuture<Counted> =
-                    Box::pin(async move { (task, attempt, count.await.unwrap_or_default()) });
-                let (count, handle) = abortable(count);
-                self.counts.push(count);
+                let survey: LocalBoxFuture<Surveyed> =
+                    Box::pin(async move { (task, attempt, survey.await) });
+                let (survey, handle) = abortable(survey);
+                self.surveys.push(survey);
                 self.pulling.insert(task, handle);
             }
             Action::Probe { attempt, purpose, check } => {
@@ -391,9 +429,13 @@ impl Supervisor {
                 residents.kill(task)?;
             }
             Action::Reap => {
+                lifecycle.handle_limits(clock::now(), task, residents.reached(task));
                 if let Some((out_of_memory, cpu)) = residents.reap(task) {
                     metrics.out_of_memory.inc_by(out_of_memory.into());
                     lifecycle.handle_emptied(clock::now(), task, out_of_memory);
+                    if let Some((launch, cpu)) = residents.best_effort_launch(task).zip(cpu) {
+                        uplink.cpu_time(task, launch, cpu);
+                    }
                     if let Some((succeeded, cpu)) = lifecycle.batch_result(task).zip(cpu) {
                         uplink.attempt(succeeded, cpu);
                     }

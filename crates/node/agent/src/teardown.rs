@@ -8,7 +8,7 @@ use tailbound_model::{HostName, TaskId};
 use tailbound_transport::enrol::NodeArgs;
 
 use crate::{
-    container,
+    container, delivery,
     folder::{self, Folder, Setup},
     keeper, volumes,
 };
@@ -88,7 +88,11 @@ fn groups_of(folder: &Folder) -> anyhow::Result<Isolation> {
 /// Removes everything but the keeper.
 pub fn clear(folder: &Folder, isolation: &Isolation) -> anyhow::Result<()> {
     keeper::kill_stored(folder);
+    crate::router::dismiss(folder).context("ending the router")?;
     isolation.teardown()?;
+    for task in folder::numbered(&folder.tasks()) {
+        delivery::secrets::remove(folder, TaskId(task));
+    }
     container::remove_all(folder, |_| true)?;
     folder.delete().with_context(|| format!("deleting {}", folder.root().display()))
 }

@@ -13,13 +13,13 @@ use std::{
 };
 
 use rustix::fs::FallocateFlags;
-use tailbound_hierarchy::{FleetTime, Spill, Unsent, Uplink};
+use tailbound_hierarchy::{Bundle, FleetTime, Spill, Unsent, Uplink};
 use tailbound_model::Incarnation;
 
 use crate::folder;
 
-/// Rises with any change to the encoding of a delta, other than at its end.
-const FORMAT: u32 = 3;
+/// Leads each delta.
+const FORMAT: u8 = 4;
 /// A receipt takes about half a second. A second is closed 1.25 s after it begins, so with
 /// [`INTERVAL`] each request is with the servers or on the disk within 3 s.
 const LATE: Duration = Duration::from_millis(1200);
@@ -33,6 +33,10 @@ const MAX_BYTES: u64 = 32 << 20;
 const SPARE_BYTES: u64 = 1 << 20;
 /// An agent that keeps crashing in an outage leaves a file each time.
 const MAX_STARTS: usize = 64;
+
+impl folder::Kept for (Option<Vec<u8>>, FleetTime) {
+    const EARLIER: folder::Earlier = folder::Earlier::Clock;
+}
 
 /// A cheap handle on this start's file.
 #[derive(Clone)]
@@ -96,8 +100,10 @@ impl Spool {
 
 /// Writes after the first `length` bytes, or afresh, and returns the new length.
 fn write(path: &Path, length: u64, spill: &Spill) -> io::Result<u64> {
-    let frame = |bytes, delta| postcard::to_extend(&(FORMAT, delta), bytes);
-    let mut bytes = spill.deltas.iter().try_fold(Vec::new(), frame).map_err(io::Error::other)?;
+    let mut bytes = spill.deltas.iter().fold(Vec::new(), |mut bytes, delta| {
+        bytes.push(FORMAT);
+        tailbound_codec::append(delta, bytes)
+    });
     if spill.afresh && length > 0 {
         retire(path);
     }
@@ -157,10 +163,13 @@ fn retire(path: &Path) {
 fn read(path: &Path) -> Vec<Unsent> {
     let (bytes, mut deltas) = (fs::read(path).unwrap_or_default(), Vec::new());
     let mut rest = &bytes[..];
-    while let Ok(((FORMAT, delta), after)) = postcard::take_from_bytes(rest) {
+    while let [FORMAT, frame @ ..] = rest
+        && let Ok((delta, after)) = tailbound_codec::take(frame)
+    {
         deltas.push(delta);
         rest = after;
     }
+    deltas.extend(tailbound_migration::agent::unsent::<Bundle>(&bytes).map(Unsent::from));
     deltas
 }
 
@@ -200,6 +209,9 @@ mod tests {
             threads_per_core: None,
             missing_controls: Vec::new(),
             virtio: false,
+            version: tailbound_model::cluster_version::LATEST,
+            router_port: 0,
+            alive: Some(Default::default()),
         };
         let identity = TestAuthority::default().identity(Role::Agent, "host");
         Uplink::start(identity, vec![relay.local_addr().unwrap().to_string()], hello).0
@@ -207,6 +219,25 @@ mod tests {
 
     fn scratch() -> (tempfile::TempDir, std::net::TcpListener) {
         (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap())
+    }
+
+    #[test]
+    fn the_deltas_that_earlier_releases_left_are_read() {
+        // Release 0.3 added two fields at the end of a bundle. Its last frame here is cut short.
+        let delta = b"\x01\x04host\x01\x07\x00\x64\x01\x63\x00\x00\x00\x00";
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(
+            &file,
+            [&[3, 16][..], delta, &[3, 18], delta, &[100, 0], &[3, 18], delta].concat(),
+        )
+        .unwrap();
+        let bundles =
+            Vec::from_iter(tailbound_migration::agent::unsent::<Bundle>(&fs::read(&file).unwrap()));
+        let names = bundles
+            .iter()
+            .map(|it| (it.dated, it.contributors[0].sequence, it.contributors[0].made));
+        assert_eq!(Vec::from_iter(names), [(0, 7, 100), (100, 7, 100)]);
+        assert_eq!(read(file.path()), Vec::from_iter(bundles.into_iter().map(Unsent::from)));
     }
 
     #[tokio::test]

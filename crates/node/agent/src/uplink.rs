@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use tailbound_hierarchy::{LogRequest, Uplink};
+use tailbound_hierarchy::{Asked, Uplink};
 use tailbound_transport::Identity;
 use tailbound_wire::Hello;
 use tokio::{runtime, sync::mpsc, time};
@@ -43,7 +43,7 @@ pub fn start(
     relays: Vec<String>,
     hello: Hello,
     turns: Turns,
-) -> io::Result<(Uplink, mpsc::Receiver<LogRequest>)> {
+) -> io::Result<(Uplink, mpsc::Receiver<Asked>)> {
     let own = runtime::Builder::new_current_thread().enable_all().build()?;
     let started = {
         let _inside = own.enter();

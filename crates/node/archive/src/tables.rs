@@ -6,13 +6,11 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
+use tailbound_codec::MARK;
 use tailbound_feed::{Checkpoint, Header, Slice, Stored, Tier};
 use tailbound_model::JobId;
 
 use crate::Error;
-
-/// Rises with any change to the layout, or to the encoding of a cell. A header may grow at its end.
-const FORMAT: u32 = 1;
 
 /// Tier, first second and first job.
 pub(crate) type PageKey = (u8, u64, u64);
@@ -29,11 +27,13 @@ const ADOPTED: TableDefinition<u64, ()> = TableDefinition::new("adopted");
 pub(crate) const TIERS: [Tier; 3] = [Tier::Second, Tier::Minute, Tier::Hour];
 
 fn seal(body: &[u8]) -> Vec<u8> {
-    [body, &crc32fast::hash(body).to_le_bytes()].concat()
+    let mut value = [MARK, body].concat();
+    value.extend(crc32fast::hash(&value).to_le_bytes());
+    value
 }
 
 /// redb verifies its own checksums only when it repairs a file.
-pub(crate) fn unseal(value: &[u8]) -> Option<&[u8]> {
+fn unseal(value: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = value.split_last_chunk()?;
     (crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then_some(body)
 }
@@ -42,21 +42,46 @@ pub(crate) fn header(
     table: &impl ReadableTable<(), &'static [u8]>,
 ) -> Result<Option<Header>, Error> {
     let Some(value) = table.get(())? else { return Ok(None) };
-    let damaged = || Error::Damaged("its header is unreadable".into());
-    let body = unseal(value.value()).and_then(|body| postcard::take_from_bytes(body).ok());
-    match body.ok_or_else(damaged)? {
-        (FORMAT, rest) => Header::decode(rest).map(Some).ok_or_else(damaged),
-        (format, _) => Err(Error::Damaged(format!("it has format {format}, not {FORMAT}"))),
+    let header = unseal(value.value()).and_then(|body| match body.strip_prefix(MARK) {
+        Some(body) => tailbound_codec::decode(body).ok(),
+        None => tailbound_migration::history::header(body).ok(),
+    });
+    header.map(Some).ok_or_else(|| Error::Damaged("its header is unreadable".into()))
+}
+
+/// The cell of one job, or all cells, in a stored page; `None` if it is damaged.
+pub(crate) fn cells(page: &[u8], job: Option<JobId>) -> Option<Vec<(JobId, Stored)>> {
+    let page = unseal(page)?;
+    match page.strip_prefix(MARK) {
+        Some(page) => Slice::cells_in(page, job),
+        None => tailbound_migration::history::cells(page, job).ok(),
     }
 }
 
-pub(crate) fn entry(slice: &Slice) -> Entry {
+fn entry(slice: &Slice) -> Entry {
+    let (bytes, checksum) = measure(slice.pages().map(|(_, page)| page));
+    (slice.weight(), bytes, checksum)
+}
+
+fn measure<'a>(pages: impl Iterator<Item = &'a [u8]>) -> (u64, u32) {
     let (mut checksum, mut bytes) = (crc32fast::Hasher::new(), 0);
-    for (_, page) in slice.pages() {
+    for page in pages {
         checksum.update(page);
         bytes += page.len() as u64;
     }
-    (slice.weight(), bytes, checksum.finalize())
+    (bytes, checksum.finalize())
+}
+
+/// Those of a slice's pages as they are stored. Its entry has the same, unless a page is missing.
+pub(crate) fn size_and_checksum(
+    table: &impl ReadableTable<PageKey, &'static [u8]>,
+    tier: Tier,
+    start: u64,
+) -> Result<(u64, u32), Error> {
+    let rows = table.range((tier as u8, start, 0)..=(tier as u8, start, u64::MAX))?;
+    let rows: Vec<_> = rows.collect::<Result<_, _>>()?;
+    let pages = rows.iter().filter_map(|(_, page)| unseal(page.value()));
+    Ok(measure(pages.map(|page| page.strip_prefix(MARK).unwrap_or(page))))
 }
 
 /// The slices of `tier` that begin in `range`.
@@ -79,8 +104,15 @@ pub(crate) fn slice(
 ) -> Result<Option<Slice>, Error> {
     let rows = table.range((tier as u8, start, 0)..=(tier as u8, start, u64::MAX))?;
     let rows: Vec<_> = rows.collect::<Result<_, _>>()?;
-    let pages: Option<Vec<_>> = rows.iter().map(|(_, page)| unseal(page.value())).collect();
-    Ok(pages.and_then(Slice::from_pages))
+    let pages = || rows.iter().map(|(_, page)| page.value());
+    // A slice is written whole, so its pages are of one format.
+    Ok(if pages().all(|page| page.starts_with(MARK)) {
+        let pages: Option<Vec<_>> = pages().map(|page| unseal(page)?.strip_prefix(MARK)).collect();
+        pages.and_then(Slice::from_pages)
+    } else {
+        let cells: Option<Vec<_>> = pages().map(|page| cells(page, None)).collect();
+        cells.map(|cells| cells.into_iter().flatten().collect())
+    })
 }
 
 /// The tables, in a transaction that writes.
@@ -129,8 +161,7 @@ impl<'a> Tables<'a> {
                 }
             }
         }
-        let encoded = postcard::to_stdvec(&(FORMAT, header)).expect("a header can be encoded");
-        self.header.insert((), &seal(&encoded)[..])?;
+        self.header.insert((), &seal(&tailbound_codec::encode(header))[..])?;
         Ok(())
     }
 
@@ -155,7 +186,7 @@ impl<'a> Tables<'a> {
             self.adopted.insert(Tier::Hour.start(start), ())?;
         }
         let ours = slice(&self.pages, tier, start)?;
-        let fuller = ours.and_then(|ours| theirs.with_fuller_cells_of(&ours));
+        let fuller = ours.and_then(|ours| theirs.with_fuller_cells_of(&ours, false));
         self.put(tier, start, fuller.as_ref().unwrap_or(theirs))
     }
 

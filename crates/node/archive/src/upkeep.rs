@@ -18,10 +18,15 @@ pub(crate) fn is_shelved(header: &Header, tier: Tier, start: u64) -> bool {
         <= if tier == Tier::Second { header.rolled_until } else { header.live_from }
 }
 
-/// Seconds and minutes age by what has been recorded since, which a clock that leaps does not move.
+/// Seconds and minutes age only while the history is recorded, so a clock that leaps takes none. Hours
+/// are kept by their number too.
 pub(crate) fn is_past_keeping(header: &Header, tier: Tier, start: u64) -> bool {
-    let recorded = if tier == Tier::Hour { u64::MAX } else { header.rolled_until };
-    tier.is_expired(start, header.settled().min(recorded))
+    if tier == Tier::Hour {
+        return tier.is_expired(start, header.settled());
+    }
+    let recorded = header.settled().min(header.rolled_until);
+    // Only the last few dozen leaps are known, so no minute outlasts its hour.
+    tier.is_expired(start, recorded.saturating_sub(header.leapt_in(&(start..recorded))))
 }
 
 /// So many of the newest slices stay whatever their date, which may be judged by a wrong clock.

@@ -8,7 +8,7 @@ use tailbound_model::JobId;
 
 use crate::{
     Archive, Catalogue, Error,
-    tables::{self, Entry, HEADER, PAGES, PageKey, SLICES, SliceKey, TIERS, entries, unseal},
+    tables::{self, Entry, HEADER, PAGES, PageKey, SLICES, SliceKey, TIERS, entries},
     unless_it_panics,
 };
 
@@ -90,7 +90,8 @@ impl<'a> View<'a> {
         for (tier, start) in header.slices() {
             let listed = open.slices.get((tier as u8, start))?.map(|entry| entry.value());
             let slice = tables::slice(&open.pages, tier, start)?;
-            if let Some(slice) = slice.filter(|slice| listed == Some(tables::entry(slice))) {
+            let found = tables::size_and_checksum(&open.pages, tier, start)?;
+            if let Some(slice) = slice.filter(|_| listed.is_some_and(|it| (it.1, it.2) == found)) {
                 slices.insert(start, Arc::new(slice));
             } else {
                 tracing::warn!("the latency history has a hole: {}", self.damaged(tier, start));
@@ -121,7 +122,7 @@ impl Shelf for View<'_> {
                 if job.is_some() { Vec::from_iter(rows.next_back()) } else { rows.collect() };
             let mut cells = Vec::new();
             for row in rows {
-                let found = unseal(row?.1.value()).and_then(|page| Slice::cells_in(page, job));
+                let found = tables::cells(row?.1.value(), job);
                 cells.extend(found.ok_or_else(|| self.damaged(tier, start))?);
             }
             Ok(cells)

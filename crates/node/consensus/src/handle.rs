@@ -25,6 +25,7 @@ use crate::{
     StartError, StateMachine, Status, history,
     lifecycle::{self, Running},
     machine, membership,
+    peers::{self, Request, Response},
     raft_types::{COMMAND_MARK, Command, write_outcome},
     reads::Reads,
     replica::Replica,
@@ -104,8 +105,7 @@ impl<S: StateMachine> Consensus<S> {
         term: u64,
         command: &S::Command,
     ) -> Result<Committed<S::Output>, ProposeError> {
-        let encoded = postcard::to_extend(command, vec![COMMAND_MARK])
-            .map_err(|error| Refusal::Invalid(format!("the write cannot be encoded: {error}")))?;
+        let encoded = tailbound_codec::append(command, vec![COMMAND_MARK]);
         if encoded.len() > MAX_COMMAND_BYTES {
             let (size, most) = (encoded.len() >> 20, MAX_COMMAND_BYTES >> 20);
             let reason = format!("the write takes {size} MiB, and the limit is {most} MiB");
@@ -194,6 +194,24 @@ impl<S: StateMachine> Consensus<S> {
             elections: replica.elections(),
             ..replica.session().map(|session| session.status()).unwrap_or_default()
         }
+    }
+
+    /// The latest cluster version that every member has, if all of them answer.
+    pub async fn common_version(&self) -> Option<u32> {
+        let ask = async |seat: Seat| match peers::call(
+            &self.0.replica,
+            &seat.member.peer_address,
+            &Request::RollCall,
+        )
+        .await
+        {
+            Ok(Response::Present(it)) if it.member.name == seat.member.name => Some(it.version),
+            _ => None,
+        };
+        let others =
+            self.members().into_iter().filter(|it| it.member.name != self.0.replica.me.name);
+        let versions = futures::future::join_all(others.map(ask)).await;
+        versions.into_iter().chain([Some(tailbound_model::cluster_version::LATEST)]).min()?
     }
 
     /// Removes a server from the cluster. It works on any replica.

@@ -34,5 +34,4 @@ pub use history::{OldServers, Restore, Source, inspect, read_backup, restore};
 pub use machine::{Applied, StateMachine};
 pub use member::{Leader, Member, Seat, Seeds};
 pub use outcome::{BackupError, Committed, Hold, ProposeError, Refusal, StartError, StorageError};
-pub use postcard::Error as DecodeError;
 pub use status::{Behind, Status};

@@ -68,7 +68,8 @@ pub(crate) async fn spawn<S: StateMachine>(
         tokio::spawn(reads.serve(replica.clone()).in_current_span());
         let sessions = run_sessions(&replica, &folder, empty, (session, machine), founded);
         stop.run_until_cancelled(sessions).await;
-        end_session(&replica, Hold::Stopped).await;
+        let removed = replica.hold().filter(|hold| *hold == Hold::Removed);
+        end_session(&replica, removed.unwrap_or(Hold::Stopped)).await;
     };
     let mut builder = runtime::Builder::new_multi_thread();
     let runtime =

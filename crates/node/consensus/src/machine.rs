@@ -41,20 +41,21 @@ pub trait StateMachine:
         0
     }
 
-    /// Reads the state in a snapshot or backup of disk format 1.
-    fn decode_format_1(state: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(state)
+    /// Fails if this program cannot apply a command to the state as the other replicas do. The replica
+    /// then stops.
+    fn check_version(&self) -> io::Result<()> {
+        Ok(())
     }
 
-    /// Applies a command of disk format 1. None follows one of a later format, and nobody waits for
-    /// its output.
-    fn apply_format_1(&mut self, index: u64, command: &[u8]) -> postcard::Result<()> {
-        self.apply_format_2(index, command)
+    /// Reads the state in a snapshot or backup from before fields were numbered.
+    fn decode_earlier(format: u32, _state: &[u8]) -> io::Result<Self> {
+        Err(io::Error::other(format!("it has format {format}")))
     }
 
-    /// Likewise for disk format 2, whose snapshots are read as today's are.
-    fn apply_format_2(&mut self, index: u64, command: &[u8]) -> postcard::Result<()> {
-        postcard::from_bytes(command).map(|command| drop(self.apply(index, &command)))
+    /// Applies a command of such a format, with its mark. None follows a command of today's format,
+    /// and nobody waits for its output.
+    fn apply_earlier(&mut self, _index: u64, _command: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 }
 
@@ -90,15 +91,24 @@ pub(crate) fn watched<S: StateMachine>() -> (Box<dyn Replicated>, watch::Receive
     (Box::new(Watched { state: S::default(), watchers }), applied)
 }
 
+impl<S: StateMachine> Watched<S> {
+    fn apply_current(
+        &mut self,
+        index: u64,
+        command: &[u8],
+    ) -> io::Result<Box<dyn Any + Send + Sync>> {
+        let output = self.state.apply(index, &tailbound_codec::decode_whole(command)?);
+        // The command may have raised the version.
+        self.state.check_version()?;
+        Ok(Box::new(output))
+    }
+}
+
 impl<S: StateMachine> Replicated for Watched<S> {
     fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Box<dyn Any + Send + Sync>> {
-        let output: postcard::Result<Box<dyn Any + Send + Sync>> = match command {
-            [COMMAND_MARK, command @ ..] => postcard::from_bytes(command)
-                .map(|command| Box::new(self.state.apply(index, &command)) as _),
-            [2, command @ ..] => {
-                self.state.apply_format_2(index, command).map(|()| Box::new(()) as _)
-            }
-            _ => self.state.apply_format_1(index, command).map(|()| Box::new(()) as _),
+        let output: io::Result<Box<dyn Any + Send + Sync>> = match command {
+            [COMMAND_MARK, command @ ..] => self.apply_current(index, command),
+            _ => self.state.apply_earlier(index, command).map(|()| Box::new(()) as _),
         };
         output.map_err(|error| {
             io::Error::other(format!("entry {index} is from another version of Tailbound: {error}"))

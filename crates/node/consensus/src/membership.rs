@@ -146,7 +146,9 @@ pub(crate) async fn seat(
                 return Standing::Pending;
             }
             tracing::info!("making {} a voter", member.name);
-            ChangeMembers::AddVoterIds([id].into())
+            // It is told at once. Until it knows, it would apply again if it were removed.
+            let promoted = change(raft, ChangeMembers::AddVoterIds([id].into())).await;
+            return promoted.map_or(Standing::Pending, |()| Standing::Seated);
         }
         _ => return Standing::Pending,
     };

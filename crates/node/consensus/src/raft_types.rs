@@ -26,8 +26,7 @@ pub(crate) type Membership = openraft::Membership<u64, Member>;
 pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
-/// Leads every command, and is its format. Those of format 1 had no mark: they began with the time of
-/// day, as a long varint whose first byte is 128 or more.
+/// Leads every command, and is its format.
 pub(crate) const COMMAND_MARK: u8 = crate::disk::FORMAT as u8;
 
 /// A command, encoded once by its proposer, so that storing and sending it only copies bytes.

@@ -22,9 +22,10 @@ use crate::{
     Eviction, Stats, Ticked, Watched,
     chores::Chores,
     dependencies::Dependencies,
-    freezer::Freezer,
+    flusher::Flusher,
+    freezer::{Freezer, Holds},
     handle::{Command, Published},
-    handover::{Handover, LEGACY_SECONDS},
+    handover::{Handover, SAVE_EVERY},
     knobs::Enforcer,
     locks::Locks,
     reporter::Reporter,
@@ -53,11 +54,12 @@ pub(crate) struct Control {
     reporter: Reporter,
     knobs: BTreeMap<JobId, Enforcer>,
     freezer: Freezer,
+    flusher: Flusher,
     chores: Chores,
     locks: Locks,
     handover: Handover,
-    /// The fleet second in which that was last saved, unless it has been for the last time.
-    saved_in: Option<u64>,
+    /// When that is next saved.
+    next_save: Mono,
     /// What an earlier agent measured of the jobs that are still to be adopted.
     earlier_speeds: Speeds,
     /// Whether tasks of an earlier agent are still to be watched.
@@ -80,24 +82,26 @@ impl Control {
         evict: tokio::sync::mpsc::Sender<Eviction>,
         published: Arc<Mutex<Published>>,
     ) -> io::Result<Self> {
-        let (freezer, _detached) = Freezer::of(isolation.clone())?;
-        let handover = Handover::start(speeds.with_file_name("handover"), adopting)?;
+        let holds = Holds::new(isolation.clone());
+        let (freezer, _detached) = Freezer::of(holds.clone())?;
+        let handover = Handover::start(speeds.with_file_name("learned"), adopting)?;
         let now = clock::now();
         let mut controller = Controller::new(now, adopting);
         let mut reporter = Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now);
         if adopting {
-            reporter.windows.follow_another();
+            reporter.windows.follow_another(handover.absence);
             controller.recall_spikes(crate::spikes::load(&speeds));
         }
         controller.set_shaped(isolation.knobs().network_rate);
         Ok(Self {
             controller,
             freezer,
+            flusher: Flusher::start(isolation.clone(), holds)?,
             earlier_speeds: if adopting { speeds::load(&speeds) } else { Speeds::new() },
             chores: Chores::start(isolation.clone(), speeds)?,
             locks: Locks::start(isolation.clone())?,
             handover,
-            saved_in: Some(0),
+            next_save: now,
             sensors: Sensors::new(isolation.clone())?,
             committed: BTreeMap::new(),
             ended: BTreeMap::new(),
@@ -159,9 +163,6 @@ impl Control {
                 }
                 self.locks.watch(task.key);
                 self.sensors.add(clocks, &task, *spans, on_trial);
-                if let Some(watch) = self.handover.earlier.remove(&task.key.task) {
-                    self.sensors.inherit(task.key.task, watch);
-                }
                 if let Some(legacy) = self.handover.legacies.remove(&task.key.task) {
                     self.sensors.timing.inherit(task.key.task, legacy);
                 }
@@ -187,15 +188,17 @@ impl Control {
                 // The kernel holds the last packets back for a moment.
                 std::thread::sleep(2 * Tap::DELAY);
                 let seen = |task, records: &_| self.reporter.add(task, records, false);
-                let mut watches = self.sensors.hand_over(self.uplink.clock(), seen);
+                self.sensors.finish(self.uplink.clock(), seen);
                 self.reporter.send_last_spans();
-                watches.append(&mut self.handover.earlier);
                 let mut legacies = self.sensors.timing.legacies();
                 legacies.append(&mut self.handover.legacies);
-                self.handover.save(watches, Some(legacies), Some(done));
-                self.saved_in = None;
+                self.handover.save(legacies, Some(done));
+                self.next_save = Mono(u64::MAX);
             }
-            Command::Applied(version) => self.reporter.windows.applied(now, version),
+            Command::Applied { version, freeze_batch } => {
+                self.reporter.windows.applied(now, version);
+                self.controller.order_freeze(now, freeze_batch);
+            }
         }
     }
 
@@ -254,6 +257,7 @@ impl Control {
             let knobs = self.knobs.entry(key.job).or_insert_with(fresh);
             knobs.add(key.task);
             knobs.cap_disk(limits.disk_rate);
+            self.flusher.add(key.job, limits);
             if limits.frozen {
                 knobs.brake.freeze();
             }
@@ -284,11 +288,13 @@ impl Control {
         let mut locks = self.locks.found(self.controller.throttle() != Throttle::None);
         reading.locks = locks.iter().map(|(&job, sharing)| (job, sharing.lock)).collect();
         self.knobs.iter_mut().for_each(|(job, knobs)| knobs.brake.sharing = locks.remove(job));
+        self.flusher.report(&mut reading, elapsed);
         reading.unused = self.unused_cores(elapsed);
         let decision = self.controller.tick(now, reading);
         self.actuate(&decision.limits);
 
-        for (task, reason) in decision.evictions {
+        for (task, reason) in decision.evictions.into_iter().chain(self.sensors.hoarders.drain(..))
+        {
             let _decided_again_later = self.evict.try_send(Eviction { task, reason });
         }
         for notice in decision.notices {
@@ -301,13 +307,9 @@ impl Control {
         }
         // A window that left out a task still to be adopted would not show that it lacks its spans.
         if !self.adopting {
-            // It is written just before the window that it speaks for is sent.
-            let second = fleet.second(now);
-            if self.saved_in.as_mut().is_some_and(|last| std::mem::replace(last, second) != second)
-            {
-                let legacies =
-                    second.is_multiple_of(LEGACY_SECONDS).then(|| self.sensors.timing.legacies());
-                self.handover.save(self.sensors.watches(fleet.start_of(second)), legacies, None);
+            if now >= self.next_save {
+                self.next_save = now + SAVE_EVERY;
+                self.handover.save(self.sensors.timing.legacies(), None);
             }
             self.reporter.close_windows(now, fleet, &mut self.controller, &mut self.sensors);
         }
@@ -355,6 +357,7 @@ impl Control {
         let frozen = self.knobs.iter_mut().filter(|(job, _)| limits[job].frozen);
         frozen.for_each(|(_, knobs)| knobs.brake.freeze());
         self.knobs.iter_mut().for_each(|(job, knobs)| knobs.apply(limits[job]));
+        self.flusher.follow(limits);
     }
 
     /// The keeper freezes best-effort work as a whole, and may have been killed before thawing it.

@@ -21,6 +21,40 @@ const WRITE_WAIT: Duration = Duration::from_millis(20);
 /// A write that took longer than this is logged.
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 
+/// Who wants a job frozen.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Holder {
+    Brake,
+    Flusher,
+}
+
+/// Keeps each job frozen for as long as either holder wants that.
+#[derive(Clone)]
+pub(crate) struct Holds {
+    groups: Isolation,
+    held: Arc<Mutex<BTreeSet<(JobId, Holder)>>>,
+}
+
+impl Holds {
+    pub fn new(groups: Isolation) -> Self {
+        Self { groups, held: Arc::default() }
+    }
+
+    /// This waits for the kernel, and for the other holder's write.
+    pub fn set(&self, job: JobId, holder: Holder, frozen: bool) -> Result<()> {
+        let mut held = self.held.lock();
+        let _changed =
+            if frozen { held.insert((job, holder)) } else { held.remove(&(job, holder)) };
+        let mut holders = held.range((job, Holder::Brake)..=(job, Holder::Flusher));
+        self.groups.batch_job(job).set_frozen(holders.next().is_some())
+    }
+
+    /// Forgets the jobs that left the host while they were frozen.
+    fn prune(&self) {
+        self.held.lock().retain(|&(job, _)| self.groups.batch_job(job).exists());
+    }
+}
+
 /// A handle on the thread that writes. It ends when the last clone is dropped.
 #[derive(Clone)]
 pub(crate) struct Freezer {
@@ -96,10 +130,11 @@ impl Shared {
 
 impl Freezer {
     /// One for this host's groups, and its thread.
-    pub fn of(groups: Isolation) -> io::Result<(Self, thread::JoinHandle<()>)> {
+    pub fn of(holds: Holds) -> io::Result<(Self, thread::JoinHandle<()>)> {
         Self::start(move |job, frozen| match job {
-            Some(job) => groups.batch_job(job).set_frozen(frozen),
-            None => groups.set_batch_frozen(frozen),
+            Some(job) if frozen => holds.set(job, Holder::Brake, true),
+            Some(job) => holds.set(job, Holder::Brake, false).inspect(|()| holds.prune()),
+            None => holds.groups.set_batch_frozen(frozen),
         })
     }
 

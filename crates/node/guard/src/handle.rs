@@ -15,7 +15,7 @@ use tailbound_controller::{Health, TICK};
 use tailbound_hierarchy::Uplink;
 use tailbound_ingest::{Receiver, TaskEnv, task_env};
 use tailbound_isolation::{Isolation, TaskKey};
-use tailbound_model::{HostName, Incarnation, JobName, Mono, Secret, TaskId, Template, Version};
+use tailbound_model::{HostName, Incarnation, JobKey, Mono, Secret, TaskId, Template, Version};
 use tailbound_transport::clock;
 use tailbound_wire::Throttle;
 
@@ -46,7 +46,7 @@ pub struct Config {
     /// Whether an earlier agent left tasks running. The floor then holds until two good windows.
     pub adopting: bool,
     /// The file that keeps what best-effort jobs use when they are free, for the keeper and the next agent.
-    /// The guard keeps `handover`, `learned` and `spikes` beside it.
+    /// The guard keeps `learned` and `spikes` beside it.
     pub speeds: PathBuf,
     /// Called on the control thread each time that it has set the limits of every task.
     pub ticked: Ticked,
@@ -61,7 +61,7 @@ pub struct Watched {
     /// Its group, which must exist.
     pub key: TaskKey,
     /// Its job's name.
-    pub job_name: JobName,
+    pub job_name: JobKey,
     /// What it runs, and what it was promised.
     pub template: Arc<Template>,
     /// What its exports name it by.
@@ -131,7 +131,7 @@ pub(crate) enum Command {
     WhenTapped(TaskId, tokio::sync::oneshot::Sender<()>),
     Exited(TaskId),
     Forget(TaskId),
-    Applied(Version),
+    Applied { version: Version, freeze_batch: bool },
     SendLastSpans(tokio::sync::oneshot::Sender<()>),
 }
 
@@ -151,6 +151,7 @@ pub struct Guard {
     uplink: Uplink,
     receiver: Arc<Receiver>,
     commands: mpsc::SyncSender<Command>,
+    register: Arc<crate::register::Register>,
     published: Arc<Mutex<Published>>,
 }
 
@@ -175,7 +176,10 @@ impl Guard {
             published.clone(),
         )?;
         thread::Builder::new().name("guard".into()).spawn(move || control.run(&inbox, &ticked))?;
-        Ok((Self { host, uplink, receiver, commands, published }, evictions))
+        Ok((
+            Self { host, uplink, receiver, commands, register: Arc::default(), published },
+            evictions,
+        ))
     }
 
     /// Where tasks send their spans.
@@ -188,7 +192,7 @@ impl Guard {
     pub fn watch(&self, task: Watched) -> Vec<(String, String)> {
         let settings = task.settings();
         let env = self.variables(&task, &BTreeMap::new());
-        let spans = Spans::register(&self.receiver, &task, &settings, self.uplink.clone());
+        let spans = Spans::register(&self.receiver, &task, &settings, self.register.enter(&task));
         self.send(Command::Watch(task, Box::new(spans)));
         env
     }
@@ -256,9 +260,9 @@ impl Guard {
         self.send(Command::Forget(task));
     }
 
-    /// Says that the host now runs this version of its assignment.
-    pub fn applied(&self, version: Version) {
-        self.send(Command::Applied(version));
+    /// Says that the host now runs this version of its assignment, and whether that freezes batch work.
+    pub fn applied(&self, version: Version, freeze_batch: bool) {
+        self.send(Command::Applied { version, freeze_batch });
     }
 
     /// Takes no more spans, and sends up those that it has. Exporters retry the rest with the next
@@ -295,6 +299,11 @@ impl Guard {
     /// When the control thread last set the knobs.
     pub fn last_tick(&self) -> Mono {
         self.published.lock().last_tick
+    }
+
+    /// The tasks that it watches.
+    pub fn tasks(&self) -> Vec<Arc<crate::Registered>> {
+        self.register.list()
     }
 
     /// For metrics.

@@ -16,11 +16,20 @@ const THRIFT: u32 = 20;
 /// So many connections are remembered, which is every port that one address can call from.
 const REMEMBERED: usize = 1 << 16;
 
+/// Who opened a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Caller {
+    Client,
+    Itself,
+    /// Either, since its socket was closed before the kernel could be asked.
+    Gone,
+}
+
 /// The connections from this machine to one task.
 pub(crate) struct Inner {
     group: TaskGroup,
-    /// Whether each is its own. That is settled at the first packet, so that no request is half seen.
-    own: HashMap<(SocketAddr, u16), bool>,
+    /// Who opened each. That is settled at the first packet, so that no request is half seen.
+    own: HashMap<(SocketAddr, u16), Caller>,
     /// The task's user and sockets, when they were read, and when they may be again.
     user: Option<u32>,
     inodes: Vec<u32>,
@@ -34,33 +43,41 @@ impl Inner {
         Self { group, own, user, inodes, read, due }
     }
 
-    /// Whether the packet is of a connection that the task has opened. That is asked only if it
-    /// `may_pass_on` a request that counts. One that has been closed meanwhile cannot be told.
-    pub fn is_own(
+    /// Who opened the packet's connection. That is asked only if it `may_pass_on` a request that counts.
+    pub fn caller(
         &mut self,
         at: Mono,
         segment: &Segment<'_>,
         may_pass_on: bool,
         sockets: &mut Option<Sockets>,
-    ) -> bool {
+    ) -> Caller {
         let Segment { client, service, .. } = *segment;
         if !client.ip().is_loopback() && client.ip() != service.ip() {
-            return false;
+            return Caller::Client;
         }
         let (key, is_new) = ((client, service.port()), segment.opens && !segment.outgoing);
         let is_full = self.own.len() >= REMEMBERED;
         match self.own.get(&key) {
-            Some(&is_own) if !is_new => return is_own,
-            None if is_full && !is_new => return false,
+            Some(&caller) if !is_new => return caller,
+            None if is_full && !is_new => return Caller::Client,
             _ => {}
         }
         let socket = sockets.as_mut().filter(|_| may_pass_on);
-        let socket = socket.and_then(|it| it.owner_and_inode(client, service).ok()?);
-        let is_own = socket.is_some_and(|(user, inode)| self.holds(at, user, inode));
-        if is_own && self.own.len() < 2 * REMEMBERED || !is_full || self.own.contains_key(&key) {
-            self.own.insert(key, is_own);
+        let caller = match socket.and_then(|it| it.owner_and_inode(client, service).ok()) {
+            Some(Some((user, inode))) if self.holds(at, user, inode) => Caller::Itself,
+            Some(None) => Caller::Gone,
+            _ => Caller::Client,
+        };
+        let has_room = self.own.len() < 2 * REMEMBERED && caller != Caller::Client || !is_full;
+        if has_room || self.own.contains_key(&key) {
+            self.own.insert(key, caller);
         }
-        self.own.get(&key) == Some(&true)
+        self.own.get(&key).copied().unwrap_or(Caller::Client)
+    }
+
+    /// Whether a connection has been found to be its own.
+    pub fn knows(&self, client: SocketAddr, port: u16) -> bool {
+        self.own.get(&(client, port)) == Some(&Caller::Itself)
     }
 
     fn holds(&mut self, at: Mono, user: u32, inode: u32) -> bool {

@@ -18,6 +18,8 @@ use tailbound_isolation::{Socket, Sockets, TaskGroup, socket_inodes};
 use tailbound_model::{JobId, Mono, TaskId};
 use tailbound_transport::clock;
 
+use crate::outgoing::hoarders;
+
 const LIST_EVERY: Duration = Duration::from_secs(1);
 /// Listings of connections may take one part in this many of the time.
 const THRIFT: u32 = 50;
@@ -36,6 +38,7 @@ pub(crate) struct Wanted {
     /// The processes of the best-effort jobs whose traffic the kernel does not count.
     pub jobs: Vec<(JobId, Vec<u32>)>,
     pub callers: Vec<Caller>,
+    pub best_effort: Vec<TaskGroup>,
 }
 
 /// A committed task.
@@ -57,6 +60,8 @@ pub(crate) struct Poller {
     pub calls: Vec<((TaskId, JobId), SocketAddr)>,
     /// The ports that each task listens on, declared or not. They come with the calls.
     pub listening: Vec<(TaskId, u16)>,
+    /// The best-effort tasks that hold too many outgoing ports, with the evidence.
+    pub hoarders: Vec<(TaskId, String)>,
 }
 
 /// Asks for one listing at a time, and never waits for it.
@@ -96,8 +101,8 @@ impl Taker {
 
 struct Lister {
     sockets: Sockets,
-    /// When connections, and then calls, may next be listed.
-    due: [Mono; 2],
+    /// When connections, calls and the holders of outgoing ports may next be listed.
+    due: [Mono; 3],
     /// For each socket of a committed task that has been looked for, whom it calls, if anyone.
     callees: BTreeMap<u32, Option<SocketAddr>>,
 }
@@ -118,6 +123,11 @@ impl Lister {
             };
             listing.jobs = Some(self.of_jobs(&wanted.jobs));
             self.due[0] = clock::now() + (clock::thread_cpu() - cpu) * THRIFT;
+        }
+        let cpu = clock::thread_cpu();
+        if clock::now() >= self.due[2] {
+            listing.hoarders = hoarders(&mut self.sockets, &wanted.best_effort).unwrap_or_default();
+            self.due[2] = clock::now() + (clock::thread_cpu() - cpu) * THRIFT;
         }
         let cpu = clock::thread_cpu();
         if clock::now() >= self.due[1] && listing.connections.is_some() {

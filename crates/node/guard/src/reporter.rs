@@ -1,9 +1,6 @@
 //! Sending digests and sketches up the hierarchy. `tailbound-coverage` decides what they vouch for.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tailbound_controller::{Controller, GRACE, Reading};
 use tailbound_coverage::{Basis, Flow, Sender};
@@ -19,8 +16,6 @@ use crate::{
     sensors::{Sensors, Standing},
 };
 
-/// What a request may spend outside its span without any sample of the sockets showing it.
-const UNSEEN: Duration = Duration::from_millis(2);
 /// A reserved task that uses less is left out of a digest.
 const NOTABLE_CPU: Millicores = Millicores(20);
 /// The most remarks in one digest.
@@ -32,8 +27,6 @@ struct Finding {
     /// Whether its requests are known without its spans.
     at_port: bool,
     is_closed: bool,
-    /// If a tail of this share of its target may be over it unseen.
-    too_close: Option<f32>,
     /// The doubt if it is busy and sends no spans.
     if_silent: Doubt,
 }
@@ -54,6 +47,7 @@ pub(crate) struct Reporter {
     cpu_read: Mono,
     /// The epoch that the digests reflect, and since when.
     epoch: (u64, Mono),
+    digests: u32,
     /// The spans and exports so far.
     pub totals: Stats,
 }
@@ -70,13 +64,14 @@ impl Reporter {
             host,
             incarnation,
             isolation,
-            windows: tailbound_coverage::Reporter::new(now, uplink.clock().second(now)),
+            windows: tailbound_coverage::Reporter::new(now, uplink.clock()),
             uplink,
             findings: BTreeMap::new(),
             remarks: BTreeSet::new(),
             cpu: Default::default(),
             cpu_read: now,
             epoch: (0, now),
+            digests: 0,
             totals: Stats::default(),
         };
         reporter.cpu_use(now);
@@ -120,7 +115,8 @@ impl Reporter {
                     controller.complain(now, standing.task, complaint);
                 }
                 self.findings.insert(standing.task, Finding::of(&standing));
-                if standing.is_untimed && standing.exports.has_spans {
+                let is_told = standing.doubt == Some(Doubt::HandlerOnly);
+                if standing.is_untimed && standing.exports.has_spans && !is_told {
                     self.remarks.insert(Remark { job: standing.job, caveat: Caveat::NoPackets });
                 } else if standing.is_unwatched
                     && standing.may_send_spans
@@ -132,7 +128,7 @@ impl Reporter {
             };
             standings.into_iter().map(sender).collect()
         };
-        for (second, deltas) in self.windows.close(fleet.second(now - GRACE), senders) {
+        for (second, deltas) in self.windows.close(fleet, now - GRACE, senders) {
             self.uplink.sketches(Some(second), deltas);
         }
         self.windows.take_breaches().into_iter().for_each(|job| controller.order_floor(now, job));
@@ -169,7 +165,12 @@ impl Reporter {
         if self.epoch.0 != reflects.epoch {
             self.epoch = (reflects.epoch, now);
         }
+        let tasks = residents.iter().map(|resident| resident.task);
+        self.digests = self.digests.wrapping_add(1);
         let digest = Digest {
+            number: self.digests,
+            delivery: sensors.timing.delivery(),
+            unverified: tasks.filter(|task| !self.windows.has_succeeded(*task)).collect(),
             host: self.host.clone(),
             incarnation: self.incarnation,
             reflects,
@@ -180,6 +181,7 @@ impl Reporter {
             committed_cpu,
             best_effort_cpu,
             other_cpu: all - idle - committed_cpu - best_effort_cpu,
+            router_cpu: Millicores(0),
             memory_used: sensors.memory_used(),
             reserved_disk: sensors.reserved_disk as u64,
             reserved: reserved.filter(|(_, cpu)| *cpu >= NOTABLE_CPU).collect(),
@@ -207,10 +209,7 @@ impl Reporter {
             Tail::Idle | Tail::Unmeasured => 0.0,
         };
         let silent = !finding.at_port && self.windows.flow(resident.task) == Flow::Silent;
-        let too_close = finding.too_close.is_some_and(|least| recent > least);
-        resident.doubt = (finding.doubt)
-            .or(silent.then_some(finding.if_silent))
-            .or(too_close.then_some(Doubt::TooClose));
+        resident.doubt = finding.doubt.or(silent.then_some(finding.if_silent));
         if recent <= 1.0 && self.is_unmeasured(resident.task) {
             resident.tail = Tail::Unmeasured;
         }
@@ -230,14 +229,13 @@ impl Reporter {
 
 impl Finding {
     fn of(standing: &Standing) -> Self {
-        let too_close = 1.0 - UNSEEN.div_duration_f32(standing.tightest);
         Self {
             doubt: standing.doubt,
-            at_port: standing.port_since.is_some(),
+            at_port: standing.at_port,
             is_closed: standing.is_closed,
-            too_close: standing.is_untimed.then_some(too_close),
             if_silent: match standing.listens {
                 true if standing.is_unwatched => Doubt::NoPackets,
+                true if standing.by_spans => Doubt::NoSpans,
                 true => Doubt::Unasked,
                 false => Doubt::Unseen,
             },
@@ -247,18 +245,22 @@ impl Finding {
 
 fn sender(standing: &Standing, fleet: FleetTime) -> Sender {
     let Standing { task, job, exports, .. } = standing;
-    let basis = match standing.port_since {
-        _ if matches!(standing.doubt, Some(Doubt::Shared | Doubt::NoPackets)) => Basis::Neither,
-        Some(Mono(0)) => Basis::Port { since: 0 },
-        Some(since) => Basis::Port { since: fleet.second(since) + 1 },
-        None if standing.may_send_spans && standing.is_unwatched => Basis::SpansIfAny,
-        None if standing.may_send_spans => Basis::Spans,
-        None => Basis::Neither,
+    let basis = match standing.doubt {
+        Some(Doubt::Shared | Doubt::NoPackets | Doubt::NoSpans) => Basis::Neither,
+        _ if standing.at_port => Basis::Port,
+        _ if !standing.may_send_spans => Basis::Neither,
+        _ if standing.by_spans && standing.listens => Basis::SpansIfAny,
+        _ => Basis::Spans,
     };
     Sender {
         task: *task,
         job: *job,
         basis,
+        since: if standing.whole_since == Mono(0) {
+            0
+        } else {
+            fleet.second(standing.whole_since) + 1
+        },
         settled: fleet.second(standing.settled),
         share: exports.coverage,
         flow: if exports.rejected { Flow::Broken } else { Flow::Timely },

@@ -10,14 +10,13 @@ use tailbound_controller::Reading;
 use tailbound_hierarchy::FleetTime;
 use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, WorkerCounter};
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
-use tailbound_requests::{Clocks, Records, Traffic, Watch};
+use tailbound_requests::{Clocks, Records, Traffic};
 use tailbound_wire::{Caveat, Doubt, Remark};
 
 use crate::{
     Stats, Watched,
     borrowing::{Borrowed, user_of},
     calls::Callees,
-    handover::Watches,
     listing::{Caller, Poller, Taker, Wanted},
     meters::UseMeter,
     network::{Connections, Network},
@@ -76,8 +75,9 @@ pub(crate) struct Standing {
     pub job: JobId,
     pub exports: Review,
     pub doubt: Option<Doubt>,
-    /// If its ports alone show its requests, since when they have missed none.
-    pub port_since: Option<Mono>,
+    /// Whether its ports alone count its requests, and since when its count has had no gap.
+    pub at_port: bool,
+    pub whole_since: Mono,
     /// All that ended before this has been recorded.
     pub settled: Mono,
     pub may_send_spans: bool,
@@ -88,7 +88,8 @@ pub(crate) struct Standing {
     /// Whether it listens on any port.
     pub listens: bool,
     pub is_closed: bool,
-    pub tightest: Duration,
+    /// Whether its spans count its requests.
+    pub by_spans: bool,
 }
 
 struct Job {
@@ -112,6 +113,8 @@ pub(crate) struct Sensors {
     retired: Vec<((TaskId, JobId), Records)>,
     relisted: Mono,
     pub callees: Callees,
+    /// Best-effort tasks that hold too many outgoing ports, until they are taken.
+    pub hoarders: Vec<(TaskId, String)>,
     /// The bytes a second that committed tasks with no promise move to and from the disk.
     pub reserved_disk: f64,
     /// The CPU seconds that each of those has used since they were last taken.
@@ -130,6 +133,7 @@ impl Sensors {
             retired: Vec::new(),
             relisted: Mono(0),
             callees: Callees::default(),
+            hoarders: Vec::new(),
             reserved_disk: 0.0,
             reserved_cpu: BTreeMap::new(),
         })
@@ -227,37 +231,14 @@ impl Sensors {
         }
     }
 
-    /// Takes what the last agent counted at the ports of a task that has just been adopted.
-    pub fn inherit(&mut self, task: TaskId, watch: Watch) {
-        if let Some(service) = self.tasks.get_mut(&task).and_then(|task| task.service.as_mut()) {
-            service.join.inherit(watch);
-        }
-    }
-
-    /// What the next agent must know, if the records `until` then are the last that are sent.
-    pub fn watches(&self, until: Mono) -> Watches {
-        let watch = |task: &Task| task.service.as_ref()?.join.watch(until);
-        self.tasks.iter().filter_map(|(&id, task)| Some((id, watch(task)?))).collect()
-    }
-
-    /// Shows `seen` the last records of an agent that stops, and gives what the next one must know.
-    pub fn hand_over(
-        &mut self,
-        fleet: FleetTime,
-        mut seen: impl FnMut((TaskId, JobId), &Records),
-    ) -> Watches {
-        let (mut traffic, mut watches) = (self.timing.take_last(), Watches::new());
+    /// Shows `seen` the last records of an agent that stops.
+    pub fn finish(&mut self, fleet: FleetTime, mut seen: impl FnMut((TaskId, JobId), &Records)) {
+        let mut traffic = self.timing.take_last();
         self.retired.drain(..).for_each(|(key, records)| seen(key, &records));
         for (&id, Task { group, service, spans, .. }) in &mut self.tasks {
-            let Some(Service { join, .. }) = service else { continue };
-            let records = spans.take(|spans| {
-                let (records, watch) = join.hand_over(clocks(fleet), traffic.remove(&id), spans);
-                watches.extend(watch.map(|watch| (id, watch)));
-                records
-            });
-            seen((id, group.key().job), &records);
+            let Some(service) = service else { continue };
+            seen((id, group.key().job), &service.flush(clocks(fleet), traffic.remove(&id), spans));
         }
-        watches
     }
 
     /// Reads everything. Each task's records are also shown to `seen`, exactly once, with whether it is busy.
@@ -280,7 +261,7 @@ impl Sensors {
         let (mut reserved_disk, mut borrowed) = (0.0, Borrowed::new(users));
         for (&id, task) in &mut self.tasks {
             let Some(service) = &mut task.service else {
-                task.spans.take(|_| Records::default());
+                task.spans.take();
                 continue;
             };
             let traffic = traffic.remove(&id);
@@ -299,9 +280,10 @@ impl Sensors {
             }
             let records = service.settle(clocks, traffic, &task.spans);
             seen((id, task.group.key().job), &records, service.is_busy());
-            task.served.1 |= !records.verdicts.is_empty();
+            task.served.1 |= !records.verdicts.is_empty() || !records.other_spans.is_empty();
             read.pieces = reading.services.remove(&id).map(|last| last.pieces).unwrap_or_default();
             read.pieces.extend(records.verdicts);
+            read.ended.extend(records.at_port.into_iter().chain(records.by_span));
             reading.services.insert(id, read);
         }
         let weight = elapsed.div_duration_f64(RESERVED_DISK_MEAN).min(1.0);
@@ -385,17 +367,20 @@ impl Sensors {
         let wanted = || {
             let uncounted = self.jobs.iter().filter(|(_, job)| job.group.sent().is_none());
             let committed = self.tasks.values().filter(|task| task.service.is_some());
+            let groups = self.tasks.values().map(|task| &task.group);
             let sampled =
                 services().filter(|it| it.is_sampled || !it.has_listened || !link_wait.is_zero());
             Wanted {
                 ports: sampled.flat_map(Service::ports).collect(),
                 jobs: uncounted.map(|(&id, job)| (id, job.pids.clone())).collect(),
                 callers: committed.map(|task| task.as_caller(&self.tasks)).collect(),
+                best_effort: groups.filter(|group| !group.key().committed).cloned().collect(),
             }
         };
         let mut listing = self.listing.poll(now, urgent || link_wait >= NOTABLE_LINK_WAIT, wanted);
         if let Some(listing) = &mut listing {
             self.watch_listeners(listing);
+            self.hoarders.append(&mut listing.hoarders);
             listing.calls.drain(..).for_each(|(caller, to)| self.callees.connected(caller, to));
         }
         (listing, link_wait)
@@ -447,25 +432,28 @@ impl Sensors {
             caveats.into_iter().for_each(&mut remark);
             task.served = (task.served.0.saturating_add(task.served.1.into()), false);
             if task.served.0 >= UNMATCHED_AFTER {
-                task.spans
-                    .patterns()
-                    .unmatched()
-                    .for_each(|it| remark(Caveat::Unmatched(it.into())));
+                let patterns = task.spans.patterns();
+                patterns.unmatched().for_each(|it| remark(Caveat::Unmatched(it.into())));
+                let named = patterns
+                    .of_spans_alone()
+                    .filter(|_| service.requests.filters_at_port(clocks.now));
+                named.for_each(|it| remark(Caveat::SpanName(it.into())));
             }
-            let tightest = service.targets.iter().map(|target| target.latency).min();
+            let has_promise = !service.targets.is_empty();
             standings.push(Standing {
                 task: id,
                 job,
                 exports,
                 doubt,
-                port_since: service.whole_since.filter(|_| service.is_counted_at_port(clocks.now)),
+                at_port: service.requests.is_by_port_alone(clocks.now),
+                whole_since: service.requests.whole_since(),
                 settled: service.settled,
-                may_send_spans: tightest.is_some() || !service.has_listened,
+                may_send_spans: has_promise || !service.has_listened,
                 listens: service.has_listened,
                 is_closed: service.is_closed(),
                 is_unwatched: is_refused && service.has_listened,
-                is_untimed: is_refused && service.is_active && tightest.is_some(),
-                tightest: tightest.unwrap_or(Duration::MAX),
+                is_untimed: is_refused && service.is_active && has_promise,
+                by_spans: service.requests.is_by_spans(),
             });
         }
         (standings, remarks)

@@ -5,7 +5,9 @@ use std::time::Duration;
 use tailbound_controller::{ServiceReading, Waits};
 use tailbound_isolation::{RunQueueCounter, TaskGroup};
 use tailbound_model::{Mono, SpanKind, Target};
-use tailbound_requests::{Clocks, Join, Limits, Records, Traffic, reply_wait, run_queue_wait};
+use tailbound_requests::{
+    Clocks, Limits, Meter, Records, Span, Traffic, reply_wait, run_queue_wait,
+};
 use tailbound_wire::{Caveat, Doubt};
 
 use crate::{
@@ -41,11 +43,11 @@ pub(crate) struct Service {
     pub queues: Port,
     pub meter: UseMeter,
     pub run_queue: RunQueueCounter,
-    pub join: Join,
+    pub requests: Meter,
     /// Its use of CPU and of the link, over about a second.
     used: (f64, f64),
     /// As its latest traffic and records gave them. `whole_since` is `None` without a tap.
-    pub whole_since: Option<Mono>,
+    whole_since: Option<Mono>,
     pub settled: Mono,
     lost_packets: Option<Mono>,
     stuck: Option<(Mono, Mono)>,
@@ -66,7 +68,7 @@ impl Service {
         match earlier.filter(|earlier| earlier.targets == targets) {
             Some(earlier) => Self { declared, meter: UseMeter::default(), ..earlier },
             None => Self {
-                join: Join::new(now, watched.started, &targets),
+                requests: Meter::new(&targets, template.measure),
                 targets,
                 declared,
                 undeclared: Vec::new(),
@@ -88,11 +90,7 @@ impl Service {
 
     /// When a request has missed some target, and when all.
     pub fn limits(&self) -> Limits {
-        let latencies = || self.targets.iter().map(|target| target.latency);
-        Limits {
-            tightest: latencies().min().unwrap_or(Join::UNPROMISED),
-            loosest: latencies().max().unwrap_or(Join::UNPROMISED),
-        }
+        Limits::of(&self.targets)
     }
 
     /// The ports at which its requests are timed.
@@ -123,12 +121,6 @@ impl Service {
         self.used.0 >= BUSY.0 || self.used.1 >= BUSY.1
     }
 
-    /// Whether its ports alone show all of its requests.
-    pub fn is_counted_at_port(&self, now: Mono) -> bool {
-        let has_shown_it = self.join.has_requests() || self.targets.is_empty();
-        self.whole_since.is_some() && has_shown_it && !self.join.needs_spans(now)
-    }
-
     /// Makes its records of this tick.
     pub fn settle(&mut self, clocks: Clocks, traffic: Option<Traffic>, spans: &Spans) -> Records {
         let since = traffic.as_ref().map(|traffic| traffic.whole_since);
@@ -141,15 +133,27 @@ impl Service {
             let first = self.stuck.filter(|(_, last)| clocks.now.since(*last) < STUCK);
             self.stuck = Some((first.map_or(clocks.now, |(first, _)| first), clocks.now));
         }
-        self.join.sampler = spans.sampler();
-        let records = spans.take(|spans| self.join.settle(clocks, traffic, spans));
+        self.requests.listens |= self.has_listened;
+        let records = self.count(spans, |meter, spans| meter.settle(clocks, traffic, spans));
         self.settled = records.settled;
         records
     }
 
-    /// Makes records of all that waits to be paired.
+    /// Makes records of all that waits.
     pub fn flush(&mut self, clocks: Clocks, traffic: Option<Traffic>, spans: &Spans) -> Records {
-        spans.take(|spans| self.join.finish(clocks, traffic, spans))
+        self.count(spans, |meter, spans| meter.finish(clocks, traffic, spans))
+    }
+
+    fn count(
+        &mut self,
+        spans: &Spans,
+        how: impl FnOnce(&mut Meter, &[Span]) -> Records,
+    ) -> Records {
+        let taken = spans.take();
+        self.requests.routes.learn(&spans.patterns().routes);
+        let records = how(&mut self.requests, &taken);
+        spans.task.note(&records.routes);
+        records
     }
 
     /// Its use and its queues. `sent` is what its watched ports have sent.
@@ -161,13 +165,13 @@ impl Service {
         elapsed: Duration,
     ) -> ServiceReading {
         let limit = sent.is_none().then(|| self.limits().loosest);
-        let sampled = sent.is_none() || self.join.is_by_spans();
+        let sampled = sent.is_none() || self.requests.is_by_spans();
         self.is_sampled = sampled;
         let sample = match sampled || !link_wait.is_zero() {
             true => self.queues.sample(network, &self.ports(), listing, limit),
             false => PortSample::default(),
         };
-        self.join.sampled_overdue(sample.overdue);
+        self.requests.sampled_overdue(sample.overdue);
         self.is_active = sample.active;
         let ready = self.run_queue.take();
         let waits = Waits {
@@ -183,12 +187,13 @@ impl Service {
 
     /// What may be wrong with its records, once a second. It `is_blind` with neither packets nor spans.
     pub fn review(&mut self, clocks: Clocks, is_blind: bool) -> (Option<Doubt>, Vec<Caveat>) {
-        let (doubt, mut caveats) = self.join.review(clocks);
+        let (doubt, mut caveats) = self.requests.review(clocks.now);
         caveats.extend(self.undeclared.first().copied().map(Caveat::Undeclared));
         self.blind_reviews =
             if is_blind { self.blind_reviews.saturating_add(self.is_active.into()) } else { 0 };
         let doubt = (self.blind_reviews >= BLIND_REVIEWS).then_some(Doubt::NoPackets).or(doubt);
         let lost = self.has_listened
+            && !self.requests.is_by_spans()
             && self.lost_packets.is_some_and(|at| clocks.now.since(at) <= DISTRUST);
         let stuck = self.stuck.is_some_and(|(first, last)| {
             last.since(first) >= STUCK && clocks.now.since(last) < STUCK

@@ -3,19 +3,17 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tailbound_hierarchy::{FleetTime, Uplink};
+use tailbound_hierarchy::FleetTime;
 use tailbound_ingest::{Receiver, Registration, Stats};
 use tailbound_model::{Mono, SpanFilter};
-use tailbound_requests::{Clocks, Intake, Patterns, Records, Role, Sampler, Span};
+use tailbound_requests::{Clocks, Patterns, Span};
 use tailbound_transport::clock;
 
 use crate::Watched;
 
-/// The most spans of one tick that wait to be paired with their requests, which bounds the control
-/// thread's work. The rest of a flood count as they are.
-const MAX_WAITING: usize = 1 << 15;
-/// Those are recorded so many under one hold of the lock, which bounds the control thread's wait for it.
-const CHUNK: usize = 1024;
+/// The most spans that wait for a tick, which bounds the control thread's work. It is more than the
+/// largest export holds, and seconds of what the receiver takes from one task.
+const MAX_WAITING: usize = 1 << 20;
 /// Long enough for whoever misses some telemetry to ask why.
 const REMARKED_FOR: Duration = Duration::from_secs(15 * 60);
 
@@ -29,21 +27,22 @@ pub(crate) fn clocks(fleet: FleetTime) -> Clocks {
     }
 }
 
+#[derive(Default)]
 struct Inbox {
     waiting: Vec<Span>,
-    flood: Intake,
+    /// Whether any have found no room since the last review.
+    has_overflowed: bool,
 }
 
 pub(crate) struct Spans {
     registration: Registration,
+    pub task: Arc<crate::Registered>,
     inbox: Arc<Mutex<Inbox>>,
     /// The receiver's figures at the last review.
     reviewed: Stats,
     /// The last review that found an export which had not reached the collector.
     unforwarded: Option<Mono>,
     queue: u64,
-    /// The sampler that its job names, or its spans have shown.
-    sampler: Sampler,
 }
 
 /// How a task's exports have gone since the last review.
@@ -70,44 +69,35 @@ impl Spans {
         receiver: &Receiver,
         task: &Watched,
         env: &BTreeMap<String, String>,
-        uplink: Uplink,
+        entry: Arc<crate::Registered>,
     ) -> Self {
-        let (targets, filter) = match &task.template.promise {
-            Some(promise) => (promise.targets.clone(), task.template.spans.clone()),
-            None => (Vec::new(), SpanFilter { kinds: Vec::new(), ..SpanFilter::default() }),
+        let filter = match &task.template.promise {
+            Some(_) => task.template.spans.clone(),
+            None => SpanFilter { kinds: Vec::new(), ..SpanFilter::default() },
         };
-        let inbox =
-            Arc::new(Mutex::new(Inbox { waiting: Vec::new(), flood: Intake::new(targets) }));
+        let inbox = Arc::<Mutex<Inbox>>::default();
         let sink = inbox.clone();
-        let registration = receiver.register(&task.token, filter, move |mut spans: &[Span]| {
+        let registration = receiver.register(&task.token, filter, move |spans: &[Span]| {
             let mut inbox = sink.lock();
             let room = spans.len().min(MAX_WAITING - inbox.waiting.len());
-            inbox.waiting.extend(spans.split_off(..room).unwrap_or_default());
-            drop(inbox);
-            for chunk in spans.chunks(CHUNK) {
-                let counted = chunk.iter().filter(|span| span.role != Role::LeftOut);
-                sink.lock().flood.record(clocks(uplink.clock()), counted.map(Span::record));
-            }
+            inbox.waiting.extend(&spans[..room]);
+            inbox.has_overflowed |= room < spans.len();
         });
         registration.expect_sampling(env);
         let queue = tailbound_ingest::queue_size(env);
-        let sampler = tailbound_ingest::sampler(env);
-        Self { registration, inbox, reviewed: Stats::default(), unforwarded: None, queue, sampler }
+        Self {
+            registration,
+            task: entry,
+            inbox,
+            reviewed: Stats::default(),
+            unforwarded: None,
+            queue,
+        }
     }
 
-    /// Has `join` make records of the spans since the last call.
-    pub fn take(&self, join: impl FnOnce(&[Span]) -> Records) -> Records {
-        let mut inbox = self.inbox.lock();
-        let (waiting, flood) = (std::mem::take(&mut inbox.waiting), inbox.flood.take());
-        drop(inbox);
-        let mut records = join(&waiting);
-        records.verdicts.extend_from_slice(&flood);
-        records.by_span.extend(flood);
-        records
-    }
-
-    pub fn sampler(&self) -> Sampler {
-        self.sampler
+    /// The spans since the last call.
+    pub fn take(&self) -> Vec<Span> {
+        std::mem::take(&mut self.inbox.lock().waiting)
     }
 
     pub fn take_callees(&self) -> Vec<(String, u16)> {
@@ -124,9 +114,6 @@ impl Spans {
         let before = std::mem::replace(&mut self.reviewed, now.clone());
         let (seen, hidden) =
             (now.spans - before.spans, now.unsampled_spans - before.unsampled_spans);
-        if hidden > 0 {
-            self.sampler = Sampler::Any;
-        }
         totals.duplicate_exports += now.duplicate_exports - before.duplicate_exports;
         totals.rejected_exports += now.rejected_exports - before.rejected_exports;
         totals.forwarded_exports += now.forwarded_exports - before.forwarded_exports;
@@ -148,7 +135,7 @@ impl Spans {
         Review {
             has_spans: now.spans > 0,
             coverage,
-            rejected,
+            rejected: std::mem::take(&mut self.inbox.lock().has_overflowed) || rejected,
             queue,
             dropped_telemetry: now.dropped_items > 0,
             unforwarded: self.unforwarded.is_some_and(|at| clock::now().since(at) < REMARKED_FOR),

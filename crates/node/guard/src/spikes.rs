@@ -1,20 +1,20 @@
 //! The file in which the guard leaves its services' spikes, so that they outlast the agent.
 
-use std::{fs, io, path::Path};
+use std::{io, path::Path};
 
 use tailbound_controller::Spike;
+use tailbound_migration::agent::File;
 
-use crate::speeds::write_in_place;
+use crate::speeds::{read, write_in_place};
 
 const NAME: &str = "spikes";
 
 /// Writes the file beside `speeds`.
 pub(crate) fn save(speeds: &Path, spikes: &[Spike]) -> io::Result<()> {
-    let bytes = postcard::to_stdvec(spikes).map_err(io::Error::other)?;
+    let bytes = tailbound_codec::append(spikes, tailbound_codec::MARK.into());
     write_in_place(&speeds.with_file_name(NAME), &bytes)
 }
 
 pub(crate) fn load(speeds: &Path) -> Vec<Spike> {
-    let bytes = fs::read(speeds.with_file_name(NAME)).unwrap_or_default();
-    postcard::from_bytes(&bytes).unwrap_or_default()
+    read(&speeds.with_file_name(NAME), File::Spikes)
 }

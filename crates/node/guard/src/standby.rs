@@ -7,7 +7,13 @@ use tailbound_isolation::{Isolation, TaskGroup, TaskKey};
 use tailbound_model::{JobId, Mono, TaskId};
 use tailbound_transport::clock;
 
-use crate::{brake::Brake, freezer::Freezer, locks::Finder, meters::UseMeter, speeds};
+use crate::{
+    brake::Brake,
+    freezer::{Freezer, Holds},
+    locks::Finder,
+    meters::UseMeter,
+    speeds,
+};
 
 /// The most that a job runs. It has to halve even a sender whose socket buffers keep the link busy for
 /// 100 ms after it is frozen.
@@ -28,7 +34,7 @@ pub fn stand_by(
     is_stopping: impl Fn(TaskId) -> bool,
     stands: impl Fn(Duration) -> bool,
 ) -> io::Result<()> {
-    let (freezer, thread) = Freezer::of(isolation.clone())?;
+    let (freezer, thread) = Freezer::of(Holds::new(isolation.clone()))?;
     let mut standby = Standby::new(isolation, speeds, is_stopping, freezer);
     while standby.rest(&stands) && standby.run(&stands) {}
     drop(standby);

@@ -6,24 +6,32 @@
 
 mod hub;
 mod link;
+mod listings;
 mod parent;
 mod pieces;
 pub mod relay;
 mod revoked;
 mod seal;
+mod simulated;
 mod uplink;
 
 use std::process::ExitCode;
 
-pub use hub::{Hub, HubEvents, HubStats, LogError};
+pub use hub::{AskError, Hub, HubEvents, HubStats, Provisional};
 pub use link::parse_address;
-pub use seal::seal;
-pub use tailbound_feed::{
-    ALL_BATCH, Account, Attempts, Cell, Excerpt, FleetTime, FloorOrder, JobWindow, LogChunk,
-    LogQuery, Measured, Member, Named, Recent, Request, Spell, Spill, Unsent, Window, WindowQuery,
-    Worst,
+pub use listings::Callees;
+pub use seal::{
+    Sealer,
+    routes::{RouteKey, RouteRequest},
 };
-pub use uplink::{LogRequest, Uplink, UplinkStats};
+pub use simulated::Simulated;
+pub use tailbound_directory::Stamp;
+pub use tailbound_feed::{
+    ALL_BATCH, Account, AccountQuery, Answer, Attempts, Bundle, Cell, Excerpt, FleetTime,
+    FloorOrder, JobWindow, LogChunk, LogQuery, Measured, Member, Named, Question, Recent, Request,
+    RouteReport, Spell, Spill, TaskUse, Unsent, Window, WindowQuery, Worst, called, callee_of,
+};
+pub use uplink::{Asked, Uplink, UplinkStats};
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]

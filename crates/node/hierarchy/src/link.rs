@@ -3,7 +3,6 @@
 use std::{convert::Infallible, io, mem, time::Duration};
 
 use parking_lot::Mutex;
-use serde::Serialize;
 use tailbound_feed::FleetTime;
 use tailbound_model::{Mono, UnixMillis};
 use tailbound_transport::{Sender, clock};
@@ -29,7 +28,7 @@ pub struct Outlet<T> {
     filled: Notify,
 }
 
-impl<T: Serialize> Outlet<T> {
+impl<T> Outlet<T> {
     /// It holds messages up to a total weight of `limit`.
     pub fn new(limit: usize) -> Self {
         Self { queue: Mutex::new((Vec::new(), 0)), limit, filled: Notify::new() }
@@ -56,22 +55,23 @@ impl<T: Serialize> Outlet<T> {
         true
     }
 
+    /// Lets `prune` drop some of what is waiting. It returns the weight that it dropped.
+    pub fn prune(&self, prune: impl FnOnce(&mut Vec<T>) -> usize) {
+        let mut queue = self.queue.lock();
+        queue.1 -= prune(&mut queue.0);
+    }
+
     /// Drops what is waiting.
     pub fn clear(&self) {
         *self.queue.lock() = (Vec::new(), 0);
     }
 
-    /// Writes messages as they come, and pauses for `linger` after each batch.
-    pub async fn drain(&self, sender: &mut Sender, linger: Duration) -> Broken {
-        self.drain_through(sender, linger, |message| Ok(Some(message))).await
-    }
-
-    /// Like [`Outlet::drain`], but passes each message through `last_step`, with no lock held. That may hold it back.
-    pub async fn drain_through(
+    /// Writes what `queue` makes of messages as they come, and pauses for `linger` after each batch.
+    pub async fn drain(
         &self,
         sender: &mut Sender,
         linger: Duration,
-        last_step: impl Fn(T) -> io::Result<Option<T>>,
+        queue: impl Fn(&mut Sender, T) -> io::Result<()>,
     ) -> Broken {
         loop {
             let (batch, _) = mem::take(&mut *self.queue.lock());
@@ -80,7 +80,7 @@ impl<T: Serialize> Outlet<T> {
                 continue;
             }
             for message in batch {
-                last_step(message)?.map_or(Ok(()), |message| sender.queue(&message))?;
+                queue(sender, message)?;
                 if sender.queued_bytes() >= WRITE_BYTES {
                     sender.flush().await?;
                 }

@@ -8,23 +8,25 @@ use std::{io, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tailbound_feed::{Attachment, Beacon, Channel, Down, Opening, Quality};
-use tailbound_transport::{Connection, Identity, Receiver, Role, Sender, clock, connect};
+use rustix::net::sockopt::set_tcp_user_timeout;
+use tailbound_feed::{Attachment, BEACON_INTERVAL, Backoff, Channel, Down, Opening, Quality};
+use tailbound_model::Mono;
+use tailbound_transport::{Connection, Identity, Receiver, Role, Sender, clock, handshake};
 use tokio::time::{sleep, timeout};
 
 use crate::link::Broken;
 
-/// The head start of the first parent that is tried, doubled for each further one. It must cover
-/// the handshakes of all of a dead relay's hosts, or each dials every relay and makes it worse.
-const HEAD_START: Duration = Duration::from_millis(600);
-/// How long a parent may take to accept the node and send a pulse.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The pause after every parent has been tried in vain.
-const RETRY: Duration = Duration::from_millis(250);
-/// The pause between searches for a parent that reaches a leader. There may be no leader at all.
-const LEADER_SEARCH: Duration = Duration::from_secs(3);
-/// About this often a node tries its first choice again, so that a restarted relay regains its share.
-const GO_HOME: Duration = Duration::from_secs(60);
+/// A node with no parent says so after this long, and then at doubling intervals.
+const FIRST_WARNING: Duration = Duration::from_secs(2);
+/// About this often a host tries its first choice again, so that a restarted relay regains its share.
+const REBALANCE: Duration = Duration::from_secs(60);
+/// Relays are too few for chance to spread them evenly, and few enough to compare parents this often.
+/// The hosts of a relay that is out of CPU do so too.
+const QUICK_REBALANCE: Duration = Duration::from_secs(10);
+
+/// A relay gives up a connection on which its parent has taken nothing for this long. After heavy loss the
+/// kernel retries ever more rarely, while pulses still arrive and so nothing else would end it.
+pub const UNACKNOWLEDGED: Duration = Duration::from_secs(4);
 
 /// What a node does with a parent while it has one.
 pub trait Session {
@@ -33,6 +35,11 @@ pub trait Session {
 
     /// Sends to the parent at `address` until that fails.
     async fn send(&self, address: &str, sender: &mut Sender) -> Broken;
+
+    /// The hosts that the node carries, if it is a relay.
+    fn hosts(&self) -> Option<u32> {
+        None
+    }
 }
 
 /// The parents that a node may attach to.
@@ -42,13 +49,18 @@ pub struct Parents {
     addresses: Vec<String>,
     role: Role,
     patience: Duration,
+    backoff: Mutex<Backoff>,
+    /// The address to connect from, unless the kernel chooses.
+    pub source: Option<std::net::IpAddr>,
 }
 
 struct Parent {
     index: usize,
     connection: Connection,
     attachment: Attachment,
-    first_pulse: Vec<Beacon>,
+    dialled: Mono,
+    /// Its first pulse, and the word on its load before that.
+    greeting: Vec<Down>,
 }
 
 impl Parents {
@@ -60,31 +72,32 @@ impl Parents {
         patience: Duration,
     ) -> Self {
         addresses.shuffle(&mut rand::rng());
-        Self { identity, addresses, role, patience }
+        Self { identity, addresses, role, patience, backoff: Mutex::default(), source: None }
     }
 
     /// Runs `session` with one parent after another, for ever.
     pub async fn follow(&self, session: &impl Session) {
         let (mut next, mut last) = (None, None);
         loop {
-            let Parent { index, connection, attachment, first_pulse } = match next.take() {
+            let Parent { index, connection, attachment, dialled, greeting } = match next.take() {
                 Some(parent) => parent,
-                None => Box::pin(self.wait_for_any(last)).await,
+                None => Box::pin(self.search(last, None)).await,
             };
             last = Some(index);
             tracing::debug!("{} is attached to {}", self.identity.name(), connection.peer);
             let (address, attachment) = (&self.addresses[index], Mutex::new(attachment));
             let (mut sender, mut receiver) = connection.split();
-            session.handle_down(Down::Pulse(first_pulse));
+            greeting.into_iter().for_each(|down| session.handle_down(down));
             let Err(error) = tokio::select! {
                 biased;
                 broken = self.receive(&mut receiver, &attachment, session) => broken,
                 broken = session.send(address, &mut sender) => broken,
-                better = self.wait_for_better(index, &attachment) => {
+                better = self.wait_for_better(index, &attachment, session) => {
                     next = Some(better);
                     continue;
                 }
             };
+            self.backoff.lock().handle_broken(clock::now(), dialled);
             tracing::debug!("{} lost {address}: {error}", self.identity.name());
         }
     }
@@ -108,105 +121,130 @@ impl Parents {
     ) -> Broken {
         loop {
             let down = self.next(receiver).await?;
-            match &down {
-                Down::Pulse(beacons) => attachment.lock().handle_pulse(clock::now(), beacons),
-                // It is from a server, and on a narrow link the pulses may be waiting behind its like.
-                Down::Host(..) => attachment.lock().handle_pulse(clock::now(), &[]),
-                Down::Members(_) | Down::Revoked(_) | Down::Register(_) => {}
-            }
+            attachment.lock().handle_down(clock::now(), &down);
             session.handle_down(down);
         }
     }
 
-    async fn wait_for_any(&self, lost: Option<usize>) -> Parent {
-        let mut tries = 0u32;
+    async fn wait_for_better(
+        &self,
+        index: usize,
+        present: &Mutex<Attachment>,
+        session: &impl Session,
+    ) -> Parent {
+        let period = || match session.hosts().is_some() || present.lock().load().doublings > 0 {
+            true => QUICK_REBALANCE,
+            false => REBALANCE,
+        };
+        let begin = || (clock::now(), rand::random_range(0.5..1.5));
+        let has_choice = self.addresses.len() > 1;
+        let enough = if has_choice { Quality::Good } else { Quality::Leaderless };
+        let will_do = || present.lock().quality(clock::now()) >= enough;
+        let (mut since, mut jitter) = begin();
         loop {
-            match self.search(lost, Quality::Silent).await {
-                Ok(parent) => return parent,
-                // About two seconds in, and then at doubling intervals.
-                Err(error) if tries >= 8 && tries.is_power_of_two() => {
+            let deadline = present.lock().deadline();
+            sleep(deadline.since(clock::now())).await;
+            if !will_do() {
+                let recovery = async {
+                    while !will_do() {
+                        sleep(5 * BEACON_INTERVAL).await;
+                    }
+                };
+                tokio::select! {
+                    parent = Box::pin(self.search(Some(index), Some(present))) => return parent,
+                    () = recovery => {}
+                }
+            } else if has_choice && clock::now().since(since) >= period().mul_f64(jitter) {
+                (since, jitter) = begin();
+                if let Some(parent) = Box::pin(self.rebalance(index, present, session)).await {
+                    return parent;
+                }
+            }
+        }
+    }
+
+    /// Looks at one other parent, and gives it if the load would be more even with this node there.
+    async fn rebalance(
+        &self,
+        index: usize,
+        present: &Mutex<Attachment>,
+        session: &impl Session,
+    ) -> Option<Parent> {
+        let is_busy = present.lock().load().is_busy();
+        if is_busy || session.hosts().is_some() {
+            let count = self.addresses.len();
+            let other = self.dial((index + rand::random_range(1..count)) % count).await.ok()?;
+            let hosts = session.hosts().unwrap_or(1);
+            other.attachment.is_lighter(clock::now(), &present.lock(), hosts).then_some(other)
+        } else if index != 0 {
+            let home = self.dial(0).await.ok()?;
+            home.attachment.has_room(clock::now()).then_some(home)
+        } else {
+            None
+        }
+    }
+
+    /// Tries the parents in turn, `last` last, until one answers that is better than the `present` one.
+    async fn search(&self, last: Option<usize>, present: Option<&Mutex<Attachment>>) -> Parent {
+        let others = (0..self.addresses.len()).filter(|index| Some(*index) != last);
+        let (mut turns, mut dials) = (others.chain(last).cycle(), FuturesUnordered::new());
+        let (began, mut warn_after) = (clock::now(), FIRST_WARNING);
+        let pause = || self.backoff.lock().due().since(clock::now());
+        loop {
+            if pause().is_zero() {
+                let Some(index) = turns.next() else { return std::future::pending().await };
+                dials.push(self.dial(index));
+            }
+            let outcome = tokio::select! {
+                Some(outcome) = dials.next() => outcome,
+                () = sleep(pause()) => continue,
+            };
+            let now = clock::now();
+            match outcome {
+                Ok(parent)
+                    if present.is_none_or(|it| parent.attachment.is_better(now, &it.lock())) =>
+                {
+                    return parent;
+                }
+                Err(error) if present.is_none() && now.since(began) >= warn_after => {
+                    warn_after = 2 * now.since(began);
                     let (name, addresses) = (self.identity.name(), self.addresses.join(", "));
                     tracing::warn!(
                         "{name} reaches no {} at {addresses}: {error}",
                         self.role.as_str()
                     );
                 }
-                Err(_) => {}
-            }
-            tries = tries.saturating_add(1);
-            sleep(RETRY).await;
-        }
-    }
-
-    async fn wait_for_better(&self, index: usize, attachment: &Mutex<Attachment>) -> Parent {
-        let later = |pause: Duration| clock::now() + pause.mul_f64(rand::random_range(0.5..1.5));
-        let quality = || attachment.lock().quality(clock::now());
-        let (mut go_home_at, mut search_at) = (later(GO_HOME), later(LEADER_SEARCH));
-        loop {
-            let deadline = attachment.lock().deadline();
-            sleep(deadline.since(clock::now())).await;
-            let found = match quality() {
-                Quality::Silent => Box::pin(self.search(Some(index), Quality::Silent)).await,
-                Quality::Leaderless if self.addresses.len() > 1 && clock::now() >= search_at => {
-                    search_at = later(LEADER_SEARCH);
-                    Box::pin(self.search(Some(index), Quality::Leaderless)).await
-                }
-                Quality::Good if index != 0 && clock::now() >= go_home_at => {
-                    go_home_at = later(GO_HOME);
-                    Box::pin(self.dial(0)).await
-                }
-                _ => continue,
-            };
-            match found {
-                Ok(parent) => {
-                    let theirs = parent.attachment.quality(clock::now());
-                    if theirs > quality() || theirs == Quality::Good && parent.index < index {
-                        return parent;
-                    }
-                }
-                Err(_) => sleep(RETRY).await,
+                Ok(_) | Err(_) => {}
             }
         }
     }
 
-    /// Tries the parents in order, `last` last, and gives the first that is better than `beat`.
-    async fn search(&self, last: Option<usize>, beat: Quality) -> io::Result<Parent> {
-        let others = (0..self.addresses.len()).filter(|index| Some(*index) != last);
-        let mut untried = others.chain(last);
-        let (mut dials, mut head_start) = (FuturesUnordered::new(), HEAD_START);
-        let mut failure = io::Error::other("none reaches a leader");
-        loop {
-            dials.extend(untried.next().map(|index| self.dial(index)));
-            match timeout(head_start, dials.next()).await {
-                Ok(Some(Ok(parent))) if parent.attachment.quality(clock::now()) > beat => {
-                    return Ok(parent);
-                }
-                Ok(Some(Ok(_))) => {}
-                Ok(Some(Err(error))) => failure = error,
-                Ok(None) => return Err(failure),
-                Err(_) => head_start = DIAL_TIMEOUT.min(head_start * 2),
-            }
+    /// The dial counts from this call, and not from its first poll.
+    fn dial(&self, index: usize) -> impl Future<Output = io::Result<Parent>> {
+        let dialled = clock::now();
+        let limit = self.backoff.lock().handle_dial(dialled, rand::random());
+        async move {
+            let outcome = timeout(limit, self.attach(index, dialled)).await;
+            self.backoff.lock().handle_over(dialled);
+            outcome.map_err(|_| io::Error::other("it does not answer, or reaches no server"))?
         }
     }
 
-    async fn dial(&self, index: usize) -> io::Result<Parent> {
-        let attach = async {
-            let mut connection =
-                connect(&self.addresses[index], &self.identity, &[self.role]).await?;
-            connection.send(&Opening::Channel(Channel::Urgent)).await?;
+    async fn attach(&self, index: usize, dialled: Mono) -> io::Result<Parent> {
+        let socket = crate::simulated::connect_from(self.source, &self.addresses[index]).await?;
+        self.backoff.lock().handle_reached(dialled);
+        if self.identity.peer().role == Role::Relay {
+            set_tcp_user_timeout(&socket, UNACKNOWLEDGED.as_millis() as u32)?;
+        }
+        let mut connection = handshake(socket, &self.identity, &[self.role]).await?;
+        connection.send(&Opening::Channel(Channel::Urgent)).await?;
+        let (mut attachment, mut greeting) = (Attachment::new(self.patience), Vec::new());
+        while !matches!(greeting.last(), Some(Down::Pulse(_))) {
             let hung_up = |_| io::Error::other("it hung up; it may be full, or stopping");
-            let first_pulse = loop {
-                if let Down::Pulse(beacons) =
-                    self.next(&mut connection.receiver).await.map_err(hung_up)?
-                {
-                    break beacons;
-                }
-            };
-            let mut attachment = Attachment::new(self.patience);
-            attachment.handle_pulse(clock::now(), &first_pulse);
-            Ok(Parent { index, connection, attachment, first_pulse })
-        };
-        let silent = |_| io::Error::other("it does not answer, or reaches no server");
-        timeout(DIAL_TIMEOUT, attach).await.map_err(silent)?
+            let down = self.next(&mut connection.receiver).await.map_err(hung_up)?;
+            attachment.handle_down(clock::now(), &down);
+            greeting.extend(matches!(down, Down::Load(_) | Down::Pulse(_)).then_some(down));
+        }
+        Ok(Parent { index, connection, attachment, dialled, greeting })
     }
 }

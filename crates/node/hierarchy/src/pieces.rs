@@ -115,7 +115,7 @@ pub(crate) struct Incoming {
 
 impl Incoming {
     /// Gives the position to report, and the message that `piece` completes.
-    pub fn handle(&mut self, piece: &Piece) -> (Position, Option<postcard::Result<ToHost>>) {
+    pub fn handle(&mut self, piece: &Piece) -> (Position, Option<tailbound_codec::Result<ToHost>>) {
         if piece.at.transfer != self.at.transfer {
             *self = Self { at: Position { offset: 0, ..piece.at }, message: Vec::new() };
         }
@@ -125,7 +125,7 @@ impl Incoming {
         self.message.extend(&piece.bytes);
         self.at.offset += piece.bytes.len() as u64;
         let whole = piece.ends_message.then(|| std::mem::take(&mut self.message));
-        (self.at, whole.map(|bytes| postcard::from_bytes(&bytes)))
+        (self.at, whole.map(|bytes| tailbound_codec::decode(&bytes)))
     }
 }
 
@@ -145,7 +145,7 @@ mod tests {
             let (mut out, mut host_end, mut now) =
                 (Outgoing::default(), Incoming::default(), Mono(0));
             for message in &sent {
-                out.push(now, &host, start, postcard::to_stdvec(message).unwrap().into());
+                out.push(now, &host, start, tailbound_codec::encode(message).into());
             }
             let (mut got, mut link) = (Vec::new(), VecDeque::new());
             while out.is_sending(&host, start) {

@@ -15,23 +15,24 @@ const PAUSE: Duration = Duration::from_millis(500);
 
 /// Queues what `identity` knows to be revoked for a `child`, and returns the future that queues each
 /// change. Call it before the first pulse is queued, until which a relay passes nothing up.
-pub fn announce<'a>(
+pub fn announce<'a, T: From<Down>>(
     identity: &Identity,
     child: Role,
-    outlet: &'a Outlet<Down>,
-) -> impl Future<Output = Broken> + use<'a> {
+    outlet: &'a Outlet<T>,
+) -> impl Future<Output = Broken> + use<'a, T> {
     let (mut known, mut told) = (identity.revocations(), Vec::new());
     let mut tell = move |known: &Revocations| {
         let list = match child {
-            Role::Agent => of_role(known, Role::Relay),
+            Role::Agent | Role::Gateway => of_role(known, Role::Relay),
             _ => known.clone().into_iter().collect(),
         };
         let weight = 1 + list.len() / 100;
         std::mem::replace(&mut told, list.clone()) == list
-            || outlet.push(Down::Revoked(list), weight)
+            || outlet.push(Down::Revoked(list).into(), weight)
     };
     let mut queued = tell(&known.borrow_and_update());
-    let registers = pass_registers(identity, |signed| outlet.push(Down::Register(signed), 1));
+    let registers =
+        pass_registers(identity, |signed| outlet.push(Down::Register(signed).into(), 1));
     let lists = async move {
         while queued && known.changed().await.is_ok() {
             queued = tell(&known.borrow_and_update());
@@ -42,7 +43,7 @@ pub fn announce<'a>(
     async move {
         tokio::select! {
             broken = lists => broken,
-            broken = registers, if child != Role::Agent => broken,
+            broken = registers, if !child.is_leaf() => broken,
         }
     }
 }
@@ -59,6 +60,13 @@ pub fn pass_registers<Queue: Fn(Vec<u8>) -> bool>(
         }
         Err(io::Error::other("it could not be told of a revocation"))
     }
+}
+
+/// Hands `queue` each summary that a relay has or gets, until it has no room.
+pub async fn pass_summaries(identity: &Identity, queue: impl Fn(Vec<u8>) -> bool) -> Broken {
+    let mut feed = identity.summary_feed();
+    while feed.next().await.into_iter().all(&queue) {}
+    Err(io::Error::other("it could not be told what the relays remember"))
 }
 
 /// Takes a register from another node.

@@ -1,37 +1,42 @@
 //! A host's connection to the servers, through whichever of its relays works.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tailbound_feed::{
-    Attempts, Down, FleetTime, FloorOrder, FromHost, HOST_PATIENCE, HostEvent, HostFeed, JobWindow,
-    Lease, LogChunk, LogQuery, Position, Spill, ToHost, Unsent, Up,
+    Answer, Attempts, Down, FleetTime, FloorOrder, FromHost, HOST_PATIENCE, HostEvent, HostFeed,
+    JobWindow, Lease, Position, Question, RouterReport, Spill, ToHost, Unsent, Up,
 };
-use tailbound_model::{HostName, Incarnation, Mono, TaskId};
-use tailbound_transport::{Identity, Role, Sender, Verifier, clock, revocation};
-use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus};
+use tailbound_model::{HostName, Incarnation, JobKey, Mono, TaskId};
+use tailbound_transport::{Identity, Role, Sender, clock, revocation};
+use tailbound_wire::{Alive, Assignment, Digest, Hello, Notice, Strays, TaskStatus};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
+    Simulated,
     link::{Broken, read_clocks},
+    listings::{Callees, Follower},
     parent::{Parents, Session},
     pieces::Incoming,
-    seal,
+    seal::{self, Opener, PublicKey},
 };
 
-/// Log queries that may wait, and answers likewise. Any more are refused or dropped.
-const MAX_LOG_QUERIES: usize = 256;
+/// Questions that may wait, and answers likewise. Any more are refused or dropped.
+const MAX_QUESTIONS: usize = 256;
 /// Any one order puts the whole host on the floor, so a reader that lags loses nothing that matters.
 const MAX_FLOOR_ORDERS: usize = 8;
 
-/// A replica's request for a task's output.
+/// By this long after a second, the router has reported it.
+const ROUTER_AWAITED: Duration = Duration::from_millis(100);
+
+/// A replica's question.
 #[derive(Debug)]
-pub struct LogRequest {
+pub struct Asked {
     /// What is wanted.
-    pub query: LogQuery,
-    /// For the output, or the reason why there is none.
-    pub reply: oneshot::Sender<Result<LogChunk, String>>,
+    pub question: Question,
+    /// For the answer, or the reason why there is none.
+    pub reply: oneshot::Sender<Result<Answer, String>>,
 }
 
 /// Figures about an [`Uplink`], for metrics.
@@ -60,8 +65,11 @@ struct State {
     lease: Lease,
     answers: Vec<Up>,
     incoming: Incoming,
+    listings: Follower,
     /// How far a transfer has come, until that is sent.
     received: Option<Position>,
+    /// Whether some server may lack the key of this start.
+    owes_key: bool,
     heard: Mono,
     attachments: u64,
 }
@@ -72,12 +80,13 @@ struct Shared {
     host: HostName,
     incarnation: Incarnation,
     state: Mutex<State>,
-    verifier: Mutex<Verifier>,
+    opener: Opener,
     changed: Notify,
     assignments: watch::Sender<Option<Arc<Assignment>>>,
     refusal: watch::Sender<Option<String>>,
     floors: broadcast::Sender<FloorOrder>,
-    logs: mpsc::Sender<LogRequest>,
+    logs: mpsc::Sender<Asked>,
+    simulated: Option<Arc<dyn Simulated>>,
 }
 
 impl Uplink {
@@ -86,13 +95,28 @@ impl Uplink {
         identity: Identity,
         relays: Vec<String>,
         hello: Hello,
-    ) -> (Self, mpsc::Receiver<LogRequest>) {
-        let (logs, requests) = mpsc::channel(MAX_LOG_QUERIES);
+    ) -> (Self, mpsc::Receiver<Asked>) {
+        Self::simulate(identity, relays, hello, None)
+    }
+
+    /// The same for a host that may be `simulated`. See also [`HostFeed::skip_silent_servers`].
+    pub fn simulate(
+        identity: Identity,
+        relays: Vec<String>,
+        hello: Hello,
+        simulated: Option<Arc<dyn Simulated>>,
+    ) -> (Self, mpsc::Receiver<Asked>) {
+        let (logs, requests) = mpsc::channel(MAX_QUESTIONS);
         let (host, incarnation) = (hello.host.clone(), hello.incarnation);
         let mut feed = HostFeed::new(hello, read_clocks().1);
         feed.set_relays(relays.len());
+        if simulated.is_some() {
+            feed.skip_silent_servers();
+        }
+        let source = simulated.as_ref().and_then(|it| it.source());
         let shared = Arc::new(Shared {
             identity: identity.clone(),
+            opener: Opener::new(identity.clone(), &host, incarnation).expect("a loaded key signs"),
             host,
             incarnation,
             state: Mutex::new(State {
@@ -100,18 +124,21 @@ impl Uplink {
                 lease: Lease::default(),
                 answers: Vec::new(),
                 incoming: Incoming::default(),
+                listings: Follower::default(),
                 received: None,
+                owes_key: true,
                 heard: Mono(0),
                 attachments: 0,
             }),
-            verifier: Mutex::default(),
             changed: Notify::new(),
             assignments: watch::Sender::new(None),
             refusal: watch::Sender::new(None),
             floors: broadcast::Sender::new(MAX_FLOOR_ORDERS),
             logs,
+            simulated,
         });
-        let parents = Parents::new(identity.clone(), relays, Role::Relay, HOST_PATIENCE);
+        let mut parents = Parents::new(identity.clone(), relays, Role::Relay, HOST_PATIENCE);
+        parents.source = source;
         let session = shared.clone();
         let task = tokio::spawn(async move {
             // Its room was given away, so a forgotten host must end whatever it still runs.
@@ -125,6 +152,8 @@ impl Uplink {
                 tasks: Default::default(),
                 removals: Vec::new(),
                 sources: Vec::new(),
+                roll_call: 0,
+                freeze_batch: false,
             };
             session.assignments.send_replace(Some(Arc::new(nothing)));
             session.refuse(revocation::advice(identity.peer()));
@@ -132,14 +161,51 @@ impl Uplink {
         (Self { shared, _task: Arc::new(AbortOnDropHandle::new(task)) }, requests)
     }
 
+    /// The same for a gateway. It never says what is [`Self::alive`], so the ledger is not told of it.
+    pub fn start_for_gateway(identity: Identity, relays: Vec<String>) -> anyhow::Result<Self> {
+        let hello = Hello {
+            host: identity.name().of_gateway()?,
+            incarnation: Incarnation(rand::random()),
+            address: String::new(),
+            capacity: Default::default(),
+            threads_per_core: None,
+            labels: BTreeMap::new(),
+            missing_controls: Vec::new(),
+            virtio: false,
+            alive: None,
+            version: tailbound_model::cluster_version::LATEST,
+            router_port: 0,
+        };
+        Ok(Self::start(identity, relays, hello).0)
+    }
+
     /// Reports a task's new status. It is repeated until it is committed or replaced.
     pub fn status(&self, status: TaskStatus) {
         self.shared.change(|state| state.feed.push_status(status));
     }
 
+    /// See [`HostFeed::push_strays`].
+    pub fn strays(&self, strays: Strays) {
+        self.shared.change(|state| state.feed.push_strays(strays));
+    }
+
+    /// See [`HostFeed::handle_alive`].
+    pub fn alive(&self, alive: BTreeMap<TaskId, Alive>) {
+        if self.shared.state.lock().feed.handle_alive(alive) {
+            self.shared.changed.notify_one();
+        }
+    }
+
     /// Reports something for `tailbound why`.
     pub fn notice(&self, notice: Notice) {
         self.shared.change(|state| state.feed.push_notice(notice));
+    }
+
+    /// Reports all the CPU time of one launch of a best-effort task. It goes with the next report, so
+    /// call it before the task's last status.
+    pub fn cpu_time(&self, task: tailbound_model::TaskId, launch: u32, used: Duration) {
+        let time = tailbound_wire::CpuTime { task, launch, micros: used.as_micros() as u64 };
+        self.shared.state.lock().feed.push_cpu_time(time);
     }
 
     /// See [`HostFeed::handle_at_work`]. Call it every second.
@@ -163,14 +229,24 @@ impl Uplink {
         self.shared.change(|state| state.feed.push_sketches(clock::now(), closed, windows));
     }
 
+    /// See [`HostFeed::push_calls`].
+    pub fn calls(&self, worker: u64, report: Option<RouterReport>) {
+        self.shared.change(|state| state.feed.push_calls(clock::now(), worker, report));
+    }
+
+    /// Closes each second, for a node that has a router and no tasks of its own to measure.
+    pub async fn close_seconds(&self) {
+        loop {
+            let (now, time) = (clock::now(), self.clock());
+            let second = time.second(now);
+            tokio::time::sleep(time.start_of(second + 1).since(now) + ROUTER_AWAITED).await;
+            self.sketches(Some(second), Vec::new());
+        }
+    }
+
     /// Counts an attempt at a batch task that has ended, and the CPU time that it took.
     pub fn attempt(&self, succeeded: bool, cpu: Duration) {
         self.shared.state.lock().feed.push_attempt(clock::now(), Attempts::one(succeeded, cpu));
-    }
-
-    /// See [`HostFeed::skip_silent_servers`].
-    pub fn skip_silent_servers(&self) {
-        self.shared.state.lock().feed.skip_silent_servers();
     }
 
     /// Whether every sketch has reached at least one server.
@@ -213,6 +289,16 @@ impl Uplink {
         self.shared.assignments.subscribe()
     }
 
+    /// Sets the jobs whose endpoints the host needs.
+    pub fn want<'a>(&self, jobs: impl Iterator<Item = &'a JobKey>) {
+        self.shared.change(|state| state.listings.want(jobs));
+    }
+
+    /// What the leader has said of those jobs.
+    pub fn callees(&self) -> watch::Receiver<Callees> {
+        self.shared.state.lock().listings.callees.subscribe()
+    }
+
     /// Why the leader refuses the host, while it does.
     pub fn refusal(&self) -> watch::Receiver<Option<String>> {
         self.shared.refusal.subscribe()
@@ -250,15 +336,22 @@ impl Shared {
         checked.inspect_err(|error| tracing::debug!("an answer renews no lease: {error}")).is_ok()
     }
 
-    fn ask_for_logs(self: Arc<Self>, replica: Incarnation, number: u64, query: LogQuery) {
+    fn ask(
+        self: Arc<Self>,
+        replica: Incarnation,
+        number: u64,
+        question: Question,
+        reply_key: PublicKey,
+    ) {
         let (reply, answer) = oneshot::channel();
         // If the queue is full, the reply is dropped with the request.
-        drop(self.logs.try_send(LogRequest { query, reply }));
+        drop(self.logs.try_send(Asked { question, reply }));
         tokio::spawn(async move {
             let answer = answer.await.unwrap_or_else(|_| Err("the host is busy; try again".into()));
-            let answer = Up::Logs { host: self.host.clone(), replica, query: number, answer };
+            let Ok(answer) = seal::seal_output(&reply_key, &answer) else { return };
+            let answer = Up::Answer { host: self.host.clone(), replica, query: number, answer };
             self.change(|state| {
-                state.answers.truncate(MAX_LOG_QUERIES - 1);
+                state.answers.truncate(MAX_QUESTIONS - 1);
                 state.answers.push(answer);
             });
         });
@@ -267,9 +360,9 @@ impl Shared {
 
 impl Session for Arc<Shared> {
     fn handle_down(&self, down: Down) {
-        let down = match seal::open(&self.identity, &mut self.verifier.lock(), down) {
+        let down = match self.opener.open(down) {
             Ok(down) => down,
-            Err(error) => return tracing::warn!("ignoring an assignment from the relay: {error}"),
+            Err(error) => return tracing::warn!("ignoring an order from the relay: {error}"),
         };
         let (now, own) = read_clocks();
         let event = self.change(|state| {
@@ -277,6 +370,19 @@ impl Session for Arc<Shared> {
             match down {
                 Down::Host(.., ToHost::Attestation(challenge, answer)) => {
                     state.lease.handle_answer(challenge, || self.is_genuine(challenge, &answer));
+                    None
+                }
+                Down::Host(.., ToHost::KeyWanted) => {
+                    state.owes_key = true;
+                    None
+                }
+                Down::Listing(update) => {
+                    if let Some(simulated) = &self.simulated {
+                        simulated.handle_update(&update);
+                    } else if let Err(error) = state.listings.handle_update(&self.identity, &update)
+                    {
+                        tracing::warn!("ignoring endpoints from the relay: {error:#}");
+                    }
                     None
                 }
                 Down::Host(..) if !state.lease.holds(now) => None,
@@ -299,8 +405,8 @@ impl Session for Arc<Shared> {
             }
             Some(HostEvent::Refused(reason)) => self.refuse(reason),
             Some(HostEvent::Floor(order)) => drop(self.floors.send(order)),
-            Some(HostEvent::Logs { replica, number, query }) => {
-                self.clone().ask_for_logs(replica, number, query);
+            Some(HostEvent::Question { replica, number, question, reply_key }) => {
+                self.clone().ask(replica, number, question, reply_key);
             }
             None => {}
         }
@@ -309,7 +415,9 @@ impl Session for Arc<Shared> {
     async fn send(&self, relay: &str, sender: &mut Sender) -> Broken {
         self.change(|state| {
             state.attachments += 1;
+            state.owes_key = true;
             state.feed.handle_attached();
+            state.listings.handle_attached();
             state.lease.handle_attached(clock::now());
         });
         loop {
@@ -324,9 +432,16 @@ impl Session for Arc<Shared> {
                 let challenge = state.lease.poll(now, rand::random).map(FromHost::Challenge);
                 let wrap = |message| Up::Host(self.host.clone(), self.incarnation, message);
                 let mut due = Vec::from_iter(challenge.map(wrap));
+                if std::mem::take(&mut state.owes_key) && !self.host.is_gateway() {
+                    due.push(wrap(FromHost::Key(self.opener.signed_key.clone())));
+                }
                 due.extend(state.feed.poll(now));
                 // After the feed's word on what it holds, which is only heeded once a transfer has ended.
                 due.extend(state.received.take().map(FromHost::Received).map(wrap));
+                due.extend(state.listings.poll(now).map(Up::Wants));
+                let wants =
+                    self.simulated.as_ref().and_then(|it| it.poll_wants(now, state.attachments));
+                due.extend(wants.map(Up::Wants));
                 due.append(&mut state.answers);
                 due
             };

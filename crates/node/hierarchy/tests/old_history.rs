@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use tailbound_archive::Archive;
-use tailbound_feed::{ALL_BATCH, Attempts, Bundle, Cell, Contributor, History, Member};
+use tailbound_feed::{
+    ALL_BATCH, AccountQuery, Attempts, Bundle, Cell, Contributor, History, Member,
+};
 use tailbound_hierarchy::Hub;
 use tailbound_model::Incarnation;
 use tailbound_transport::{Listener, Role, clock, testing::TestAuthority};
@@ -60,12 +62,21 @@ async fn an_empty_disk_is_filled_from_a_peer() {
     hubs.iter().for_each(|hub| hub.set_members(members.clone()));
 
     // The last day or so is still in the peer's memory, and comes with a copy.
-    let finished =
-        |hub: &Hub| hub.account(0..now - 4 * DAY - 7200, None, &BTreeMap::new()).attempts.finished;
+    let finished = |hub: &Hub| {
+        hub.account(&AccountQuery { seconds: 0..now - 4 * DAY - 7200, ..AccountQuery::default() })
+            .0
+            .attempts
+            .finished
+    };
     assert_eq!((finished(&hubs[0]), finished(&hubs[1])), (DAYS - 2, 0));
     let filled = hubs[1].history_copied();
     tokio::time::timeout(Duration::from_secs(60), filled).await.expect("the old hours come");
     assert_eq!(finished(&hubs[1]), DAYS - 2);
-    let all = |hub: &Hub| hub.account(0..now, None, &BTreeMap::new()).attempts.finished;
+    let all = |hub: &Hub| {
+        hub.account(&AccountQuery { seconds: 0..now, ..AccountQuery::default() })
+            .0
+            .attempts
+            .finished
+    };
     assert_eq!(all(&hubs[1]), DAYS, "with no relay to say that its peer has more");
 }

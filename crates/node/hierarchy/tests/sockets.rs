@@ -4,20 +4,20 @@ use std::{
     collections::BTreeMap,
     path::Path,
     sync::{Arc, mpsc},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use tailbound_archive::Archive;
 use tailbound_feed::{Channel, Down, FromHost, History, Opening, Up};
 use tailbound_hierarchy::{
-    Hub, HubEvents, JobWindow, LogChunk, LogError, LogQuery, LogRequest, Member, Request, Uplink,
-    WindowQuery,
+    Account, AccountQuery, Answer, AskError, Asked, Hub, HubEvents, JobWindow, LogChunk, LogQuery,
+    Member, Provisional, Question, Request, Uplink, WindowQuery,
     relay::{Above, Relay},
 };
 use tailbound_model::{Incarnation, JobId, Millicores, Resources, TaskId, Template, Version};
 use tailbound_sketch::Recorder;
 use tailbound_transport::{Listener, MAX_FRAME_BYTES, Role, connect, testing::TestAuthority};
-use tailbound_wire::{Assignment, Desired, Hello, TaskAssignment};
+use tailbound_wire::{Assignment, Desired, Digest, Hello, TaskAssignment};
 use tokio::{runtime::Runtime, time::sleep};
 
 const JOB: JobId = JobId(1);
@@ -108,6 +108,9 @@ fn hello(name: &str) -> Hello {
         threads_per_core: None,
         missing_controls: Vec::new(),
         virtio: false,
+        version: tailbound_model::cluster_version::LATEST,
+        router_port: 0,
+        alive: Some(Default::default()),
     }
 }
 
@@ -188,22 +191,24 @@ async fn a_host_hears_its_refusal_then_its_assignment_and_answers_a_follower() {
         tasks: BTreeMap::new(),
         removals: Vec::new(),
         sources: Vec::new(),
+        roll_call: 0,
+        freeze_batch: false,
     };
     servers[0].hub.publish(&sent.host, assignment.clone());
     eventually("the assignment", || uplink.assignments().borrow().as_deref() == Some(&assignment))
         .await;
     assert_eq!(*uplink.refusal().borrow(), None);
 
-    let chunk = LogChunk { from: 3, bytes: b"output".to_vec(), end: 9 };
-    let answer = chunk.clone();
+    let chunk = LogChunk { from: 3, bytes: b"output".to_vec(), end: 9, log: None };
+    let answer = Answer::Logs(chunk.clone());
     tokio::spawn(async move {
         while let Some(request) = log_requests.recv().await {
             drop(request.reply.send(Ok(answer.clone())));
         }
     });
-    let query = LogQuery { task: TaskId(1), from: None, limit: 100 };
+    let query = LogQuery { task: TaskId(1), from: None, limit: 100, log: None };
     let stranger = "stranger".parse().unwrap();
-    assert_eq!(servers[1].hub.logs(&stranger, query).await, Err(LogError::Unreachable(stranger)));
+    assert_eq!(servers[1].hub.logs(&stranger, query).await, Err(AskError::Unreachable(stranger)));
     let mut tries = 0;
     while servers[1].hub.logs(&sent.host, query).await != Ok(chunk.clone()) {
         tries += 1;
@@ -234,8 +239,27 @@ async fn a_host_that_speaks_for_another_is_cut_off_and_cannot_go_round_the_relay
     let cut_off = async { while forger.recv::<Down>().await.is_ok() {} };
     tokio::time::timeout(Duration::from_secs(60), cut_off).await.unwrap();
     assert!(relay.relay.metrics().contains("\ntailbound_relay_impersonations_total 1\n"));
-    let _honest = say_hello("ours").await;
+    let mut sly = say_hello("ours").await;
     assert_eq!(server.events.requests.recv().await, Some(Request::Hello(hello("ours"))));
+
+    // The relay passes these on unread. Had the server hung up on it, the last would be lost too.
+    let digest = |outer: &str, inner: &str| {
+        let digest = Digest::idle(hello(inner).host, Incarnation(1), Version::default()).into();
+        let message = FromHost::Digest { sequence: 1, echoes: Vec::new(), digest };
+        tailbound_codec::encode(&Up::Host(hello(outer).host, Incarnation(1), message))
+    };
+    let honest = digest("ours", "ours");
+    for frame in [
+        &digest("ours", "theirs"),
+        &honest[..honest.len() - 3],
+        &honest,
+        &digest("theirs", "theirs"),
+    ] {
+        sly.sender.queue_encoded(frame).unwrap();
+    }
+    sly.sender.flush().await.unwrap();
+    assert_eq!(server.events.digests.recv().await.unwrap().digest.host.as_str(), "ours");
+    while sly.recv::<Down>().await.is_ok() {}
     assert!(connect(&server.member.address, &identity, &[Role::Server]).await.is_err());
 }
 
@@ -272,9 +296,9 @@ async fn a_server_that_misses_a_host_answers_with_its_peers_count() {
     let fullest = async {
         loop {
             let query = WindowQuery::requests(JOB, second..second + 2, 1);
-            let windows = servers[0].hub.latency(query).await;
+            let (windows, _) = servers[0].hub.latency(query).await;
             if windows.iter().map(|w| (w.sketch.count(), w.coverage)).eq([(100, 1.0); 2])
-                && servers[0].hub.latency(newest()).await.iter().map(|w| w.sketch.count()).eq([7])
+                && servers[0].hub.latency(newest()).await.0.iter().map(|w| w.sketch.count()).eq([7])
             {
                 return;
             }
@@ -312,7 +336,7 @@ async fn a_full_relay_turns_a_host_away_until_another_leaves() {
 struct Chain {
     leader: Server,
     uplink: Uplink,
-    log_requests: tokio::sync::mpsc::Receiver<LogRequest>,
+    log_requests: tokio::sync::mpsc::Receiver<Asked>,
     _relay: RelayNode,
 }
 
@@ -351,7 +375,10 @@ fn large_jobs(jobs: u64) -> Assignment {
         desired: Desired::Run,
         priors: Vec::new(),
         reliance: None,
-        callers: Vec::new(),
+        despite: Vec::new(),
+        share: Default::default(),
+        secret_files: Default::default(),
+        run: 0,
     };
     Assignment {
         version: Version { epoch: 0, index: jobs },
@@ -359,6 +386,8 @@ fn large_jobs(jobs: u64) -> Assignment {
         tasks: (1..=jobs).map(|job| (TaskId(job), task(job))).collect(),
         removals: Vec::new(),
         sources: Vec::new(),
+        roll_call: 0,
+        freeze_batch: false,
     }
 }
 
@@ -379,7 +408,7 @@ async fn readers_of_logs_wait_at_the_server_and_not_in_front_of_a_hosts_measurem
     let Chain { leader, mut log_requests, uplink: _uplink, _relay } = chain(&large_jobs(0)).await;
     let read = |task| {
         let (hub, query) =
-            (leader.hub.clone(), LogQuery { task: TaskId(task), from: None, limit: 9 });
+            (leader.hub.clone(), LogQuery { task: TaskId(task), from: None, limit: 9, log: None });
         tokio::spawn(async move { hub.logs(&hello("host").host, query).await })
     };
     let readers = Vec::from_iter((0..12).map(read));
@@ -389,8 +418,16 @@ async fn readers_of_logs_wait_at_the_server_and_not_in_front_of_a_hosts_measurem
         sleep(Duration::from_millis(100)).await;
         asked.extend(std::iter::from_fn(|| log_requests.try_recv().ok()));
         (answered, most_at_once) = (answered + asked.len(), most_at_once.max(asked.len()));
-        for LogRequest { query, reply } in asked {
-            reply.send(Ok(LogChunk { from: query.task.0, bytes: Vec::new(), end: 99 })).unwrap();
+        for Asked { question, reply } in asked {
+            let Question::Logs(query) = question else { panic!("{question:?}") };
+            reply
+                .send(Ok(Answer::Logs(LogChunk {
+                    from: query.task.0,
+                    bytes: Vec::new(),
+                    end: 99,
+                    log: None,
+                })))
+                .unwrap();
         }
     }
     assert!(most_at_once <= 4, "{most_at_once}");
@@ -412,12 +449,13 @@ async fn a_window_is_on_the_disk_by_the_time_that_it_is_shown() {
         close(&hosts, first + seconds);
         eventually("the second", || counted(&server) == 100 * seconds).await;
         let query = WindowQuery::requests(JOB, first..first + 10, 10);
-        let asked = Instant::now();
-        assert_eq!(server.hub.latency(query).await[0].sketch.count(), 100 * seconds);
-        if asked.elapsed() >= Duration::from_secs(1) {
-            // A disk that slow is not waited for.
-            continue;
-        }
+        let windows = loop {
+            if let (windows, Ok(())) = server.hub.latency(query.clone()).await {
+                break windows;
+            }
+            sleep(Duration::from_millis(20)).await;
+        };
+        assert_eq!(windows[0].sketch.count(), 100 * seconds);
         let after_crash = tempfile::tempdir().unwrap();
         let [from, to] = [&server.folder, &after_crash].map(|it| it.path().join("history.redb"));
         std::fs::write(to, read_at_rest(&from)).unwrap();
@@ -433,6 +471,26 @@ fn read_at_rest(path: &Path) -> Vec<u8> {
         let [first, second] = [(); 2].map(|()| std::fs::read(path).unwrap());
         if first == second {
             return first;
+        }
+    }
+}
+
+fn in_a_minute() -> tokio::time::Instant {
+    tokio::time::Instant::now() + Duration::from_secs(60)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_of_a_starting_server_is_answered_at_its_own_deadline() {
+    let authority = TestAuthority::default();
+    let (own, silent) =
+        (server(&authority, "a"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = silent.local_addr().unwrap().to_string();
+    own.hub.set_members(vec![own.member.clone(), Member { name: "b".parse().unwrap(), address }]);
+    tokio::select! {
+        biased;
+        _ = own.hub.caught_up(in_a_minute()) => panic!("the reader waited for the whole start"),
+        hurried = own.hub.caught_up(tokio::time::Instant::now()) => {
+            assert_eq!(hurried, Err(Provisional::Copying));
         }
     }
 }
@@ -458,4 +516,105 @@ async fn only_a_server_that_has_had_the_history_does_without_its_peers_word() {
     eventually("the founder", || !founder.hub.is_copying_history()).await;
     sleep(Duration::from_secs(4)).await;
     assert!(newcomer.hub.is_copying_history() && restarted.hub.is_copying_history());
+    assert_eq!(founder.hub.caught_up(in_a_minute()).await, Ok(()));
+    assert_eq!(newcomer.hub.caught_up(in_a_minute()).await, Err(Provisional::Copying));
+    let (_, settled) = newcomer.hub.latency(WindowQuery::requests(JOB, 0..60, 1)).await;
+    assert_eq!(settled, Err(Provisional::Copying));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_whose_peers_are_slow_to_answer_does_not_go_by_what_it_knew() {
+    let authority = TestAuthority::default();
+    let (own, stalled) =
+        (server(&authority, "a"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = stalled.local_addr().unwrap().to_string();
+    own.hub.set_members(vec![own.member.clone(), Member { name: "b".parse().unwrap(), address }]);
+    own.hub.listen_for(&"host".parse().unwrap());
+    own.hub.consult_peers().await;
+    // With no peer's word it has listened for itself, for long enough to have a verdict.
+    assert_eq!(own.hub.absences().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_that_began_empty_take_each_others_word_only_if_no_other_is_silent() {
+    let authority = TestAuthority::default();
+    let servers = ["a", "b"].map(|name| server(&authority, name));
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = silent.local_addr().unwrap().to_string();
+    let mut members = Vec::from_iter(servers.iter().map(|server| server.member.clone()));
+    members.push(Member { name: "c".parse().unwrap(), address });
+    servers.iter().for_each(|server| server.hub.set_members(members.clone()));
+    for server in &servers {
+        assert_eq!(server.hub.caught_up(in_a_minute()).await, Err(Provisional::Copying));
+    }
+    introduce(&servers);
+    eventually("both", || servers.iter().all(|server| !server.hub.is_copying_history())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_account_has_what_only_a_peer_has_counted() {
+    let authority = TestAuthority::default();
+    let servers = ["a", "b"].map(|name| server(&authority, name));
+    servers[1].hub.set_members(vec![servers[1].member.clone()]);
+    servers[1].hub.set_leading(true);
+    let above = Above::Servers(vec![servers[1].member.address.clone()]);
+    let relay = RelayNode::start(&authority, above);
+    let identity = authority.identity(Role::Agent, "host");
+    let hosts = [Uplink::start(identity, vec![relay.address.clone()], hello("host")).0];
+    let (name, promise) =
+        ("web".parse().unwrap(), tailbound_model::Promise { targets: Vec::new(), rate: 1 });
+    let no_hosts = std::iter::empty::<(_, std::iter::Empty<_>)>();
+    servers[1].hub.expect(no_hosts, [(JOB, &name, &promise)].into_iter());
+    let second = servers[1].hub.now().0 / 1000;
+    close(&hosts, second);
+    let query = AccountQuery { seconds: second..second + 1, ..AccountQuery::default() };
+    let requests = |account: &Account| account.services.first().map(|it| it.2.sketch.count());
+    eventually("the second", || requests(&servers[1].hub.account(&query).0) == Some(100)).await;
+
+    let (mut account, _) = servers[0].hub.account(&query);
+    assert_eq!(requests(&account), None);
+    account.seconds = query.seconds.clone();
+    servers[0].hub.set_members(servers.iter().map(|server| server.member.clone()).collect());
+    servers[0].hub.complete(&mut account, query, Duration::from_secs(10)).await;
+    assert_eq!(requests(&account), Some(100));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_dials_relays_that_hang_up_on_it_ever_more_rarely() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relays = vec![listener.local_addr().unwrap().to_string(); 8];
+    let (identity, began) =
+        (TestAuthority::default().identity(Role::Agent, "host"), std::time::Instant::now());
+    let _host = Uplink::start(identity, relays, hello("host"));
+    for _ in 0..5 {
+        listener.accept().await.unwrap();
+    }
+    assert!(began.elapsed() > Duration::from_secs(4));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lower_relays_share_their_hosts_evenly_between_top_relays() {
+    let authority = TestAuthority::default();
+    let server = server(&authority, "a");
+    server.hub.set_leading(true);
+    let top = [(); 2].map(|()| {
+        RelayNode::start(&authority, Above::Servers(vec![server.member.address.clone()]))
+    });
+    let has = |relay: &RelayNode, count: u32| {
+        relay.relay.metrics().contains(&format!("\ntailbound_relay_hosts {count}\n"))
+    };
+    let late = top[1].pause();
+    let lower = [(); 4].map(|()| RelayNode::start(&authority, Above::Relays(addresses(&top))));
+    let start = |(number, relay): (usize, &RelayNode)| {
+        let name = format!("host-{number}");
+        Uplink::start(
+            authority.identity(Role::Agent, &name),
+            vec![relay.address.clone()],
+            hello(&name),
+        )
+    };
+    let _hosts = Vec::from_iter(lower.iter().enumerate().map(start));
+    eventually("all are at one", || has(&top[0], 4)).await;
+    drop(late);
+    eventually("half have moved", || top.iter().all(|relay| has(relay, 2))).await;
 }

@@ -50,7 +50,7 @@ fn serve() {
             let recorder = Arc::new(Mutex::new(Recorder::new(&[])));
             let sink = move |spans: &[Span]| {
                 let mut recorder = recorder.lock();
-                spans.iter().for_each(|span| recorder.record(span.duration, span.failed));
+                spans.iter().for_each(|span| recorder.record(span.duration, span.has_failed()));
             };
             receiver.register(&task.to_string(), SpanFilter::default(), sink)
         })

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tailbound_model::{SpanFilter, SpanKind};
-use tailbound_requests::{Patterns, Role, Span, Verdict};
+use tailbound_requests::{Patterns, Role, Span, Status, Verdict};
 
 use crate::{
     callees::Callees,
@@ -42,7 +42,7 @@ impl From<SpanFilter> for Filter {
 /// What one export holds.
 #[derive(Debug, Default)]
 pub(crate) struct Batch {
-    /// Those that count, and the SERVER spans that are left out, which name their requests too.
+    /// Those that count, and the SERVER spans that are left out, which show how far the exporter has come.
     pub requests: Vec<Span>,
     /// How many of them count.
     pub counted: u64,
@@ -91,8 +91,14 @@ impl Batch {
             (false, _) => return,
         };
         let duration = Duration::from_nanos(end_unix_nanos - start_unix_nanos);
-        let (failed, path) = (span.failed || span.bad_answer, span.names.path_hash());
-        self.requests.push(Span { end_unix_nanos, duration, failed, role, path });
+        let status = match (span.bad_answer, span.failed) {
+            (true, _) => Status::BadAnswer,
+            (false, true) => Status::Error,
+            (false, false) => Status::Good,
+        };
+        let route =
+            if counts { filter.patterns.routes.identify(&span.names) } else { Default::default() };
+        self.requests.push(Span { end_unix_nanos, duration, status, role, route });
         if let Some(threshold) = sampling_threshold(span.trace_state).filter(|_| counts) {
             self.unsampled += threshold as f64 / (SAMPLING_RANGE - threshold) as f64;
         }
@@ -210,6 +216,12 @@ mod tests {
             ]),
             [5, slow, 7]
         );
+    }
+
+    #[test]
+    fn an_inner_span_whose_parent_may_be_remote_stands_for_its_outer_one() {
+        let whole = [(2, 2, 1, 0), (2, 1, 9, 0)];
+        assert_eq!(outermost(&[&whole, &[(2, 4, 3, 0)], &[(2, 3, 8, 0), (2, 5, 7, 0)]]), [1, 4, 5]);
     }
 
     #[test]

@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use tailbound_model::{HostName, JobName, TaskId};
-
-use tailbound_requests::Sampler;
+use tailbound_model::{HostName, JobKey, TaskId};
 
 use crate::request::Signal;
 
@@ -38,7 +36,7 @@ pub struct TaskEnv<'a> {
     /// The token that it is registered with.
     pub token: &'a str,
     /// Its job.
-    pub job: &'a JobName,
+    pub job: &'a JobKey,
     /// The task itself.
     pub task: TaskId,
     /// Its host.
@@ -76,16 +74,6 @@ pub fn task_env(task: &TaskEnv<'_>, job_env: &BTreeMap<String, String>) -> Vec<(
 pub fn queue_size(job_env: &BTreeMap<String, String>) -> u64 {
     let env = Overlay { job_env, added: Vec::new() };
     env.get(QUEUE_SIZE.0).unwrap_or(QUEUE_SIZE.1).parse().unwrap_or(0)
-}
-
-/// Which requests the sampler in a job's variables may leave without a span.
-pub fn sampler(job_env: &BTreeMap<String, String>) -> Sampler {
-    let env = Overlay { job_env, added: Vec::new() };
-    match env.get("OTEL_TRACES_SAMPLER").map(str::to_lowercase).as_deref() {
-        None | Some("always_on") => Sampler::None,
-        Some("parentbased_always_on") => Sampler::Callers,
-        Some(_) => Sampler::Any,
-    }
 }
 
 /// The share of requests that a job's own sampler records, if its variables name one.

@@ -42,6 +42,8 @@ pub(crate) struct Intake {
 struct Digested {
     rejected: Rejected,
     spans: u64,
+    /// Of a batch of spans.
+    fingerprint: Option<u64>,
     /// Its place in the queue to the collector, if it is to have one.
     queued: Option<Result<Queued, Rejection>>,
 }
@@ -87,13 +89,14 @@ impl Intake {
         let envelope = Envelope::of(head)?;
         let mut lease = Lease::new(body::WAITING, &task.waiting_bytes, &self.waiting_bytes);
         let body = body::read(body, envelope.transport, &mut lease).await?;
-        let Digested { mut rejected, spans, queued } =
+        let Digested { mut rejected, spans, fingerprint, queued } =
             task.in_turn(|| self.digest(task, envelope, body)).await?;
         if let Some(queued) = queued {
             match async { queued?.secured().await }.await {
                 // An SDK that was told to retry would hold back its later spans, and so the measurement.
                 Err(_) if envelope.signal == Signal::Traces => rejected = (spans, NOT_FORWARDED),
-                outcome => outcome?,
+                Err(rejection) => return Err(rejection),
+                Ok(()) => fingerprint.into_iter().for_each(|it| task.unsecured.lock().remove(it)),
             }
         }
         Ok((envelope.signal, rejected))
@@ -111,7 +114,12 @@ impl Intake {
             let queued = offer(message);
             let dropped = if queued.is_none() { items } else { 0 };
             task.stats.lock().dropped_items += dropped;
-            return Ok(Digested { rejected: (dropped, NO_COLLECTOR), spans: 0, queued });
+            return Ok(Digested {
+                rejected: (dropped, NO_COLLECTOR),
+                spans: 0,
+                fingerprint: None,
+                queued,
+            });
         }
         let (mut batch, mut spans) = (Batch::default(), 0);
         decode::spans(encoding, &message, |span| {
@@ -121,8 +129,18 @@ impl Intake {
         let fingerprint = xxh3_64_with_seed(&message, xxh3_64(task.token.as_bytes()));
         let is_new = task.count(fingerprint, &mut batch, &self.counted);
         // An earlier agent may have died after it counted this, and before it could keep it.
-        let is_owed = is_new || self.counted.by_earlier_agent(fingerprint);
+        let is_owed = is_new
+            || self.counted.by_earlier_agent(fingerprint)
+            || task.unsecured.lock().contains(fingerprint);
         let queued = is_owed.then(|| offer(message)).flatten();
-        Ok(Digested { rejected: (batch.reversed, REVERSED), spans, queued })
+        if queued.is_some() {
+            task.unsecured.lock().add(fingerprint);
+        }
+        Ok(Digested {
+            rejected: (batch.reversed, REVERSED),
+            spans,
+            fingerprint: Some(fingerprint),
+            queued,
+        })
     }
 }

@@ -92,15 +92,18 @@ impl Family {
         for &(place, link, is_local) in &self.served {
             let span = spans[place];
             let is_told = counted.get(&link.id).is_some_and(|inner| {
-                span.duration < inner.duration + MUCH_LONGER && (inner.failed || !span.failed)
+                span.duration < inner.duration + MUCH_LONGER
+                    && (inner.has_failed() || !span.has_failed())
             });
             let stays = match self.climb(link.parent) {
                 Above::Request(outer) if outer != link.id => {
                     awaited.nests = true;
                     false
                 }
-                Above::Missing(id) if is_local => {
-                    let has_counted = is_told || !awaited.nests || awaited.has_outlasted(id);
+                Above::Missing(id) if is_local || awaited.nests => {
+                    // A parent that may be in another process may never come.
+                    let has_counted =
+                        is_told || !is_local || !awaited.nests || awaited.has_outlasted(id);
                     freed.extend(awaited.add(id, Inner { span, has_counted }));
                     has_counted && !is_told
                 }
@@ -160,8 +163,9 @@ impl Awaited {
 
     /// Whether one that counted too many can take the place of `span`, which is no worse.
     fn has_stood_in_for(&mut self, span: &Span) -> bool {
-        let is_like =
-            |it: &mut Span| it.failed == span.failed && span.duration <= it.duration + ALIKE;
+        let is_like = |it: &mut Span| {
+            it.has_failed() == span.has_failed() && span.duration <= it.duration + ALIKE
+        };
         self.surplus.pop_if(is_like).is_some()
     }
 

@@ -1,6 +1,11 @@
 //! What the receiver keeps for each task.
 
-use std::{collections::HashSet, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{HashSet, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tailbound_model::{Mono, SpanFilter};
@@ -68,10 +73,31 @@ pub(crate) struct Task {
     pub connections: Mutex<Roster>,
     pub waiting_bytes: Held,
     pub forwarding_bytes: Held,
+    pub unsecured: Mutex<Unsecured>,
     sink: Sink,
     history: Mutex<History>,
     /// When the CPU time that the task has used will have been earned. Its exports queue here.
     paid_up: tokio::sync::Mutex<Mono>,
+}
+
+/// The latest batches that were counted and not acknowledged. A retry of one must be made safe first.
+#[derive(Default)]
+pub(crate) struct Unsecured(VecDeque<u64>);
+
+impl Unsecured {
+    /// Each connection awaits about one answer.
+    pub fn add(&mut self, fingerprint: u64) {
+        self.0.truncate(MAX_CONNECTIONS);
+        self.0.push_front(fingerprint);
+    }
+
+    pub fn contains(&self, fingerprint: u64) -> bool {
+        self.0.contains(&fingerprint)
+    }
+
+    pub fn remove(&mut self, fingerprint: u64) {
+        self.0.retain(|other| *other != fingerprint);
+    }
 }
 
 #[derive(Default)]
@@ -104,6 +130,7 @@ impl Task {
             connections: Mutex::new(Roster::new(MAX_CONNECTIONS)),
             waiting_bytes: Held::default(),
             forwarding_bytes: Held::default(),
+            unsecured: Mutex::default(),
             sink,
             history: Mutex::default(),
             paid_up: tokio::sync::Mutex::default(),

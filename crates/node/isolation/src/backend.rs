@@ -96,6 +96,7 @@ pub(crate) trait Backend: Debug + Send + Sync {
         None
     }
     fn pids(&self, task: TaskKey) -> Result<Vec<u32>>;
+    fn batch_job_of(&self, pid: u32) -> Option<JobId>;
     fn kill(&self, task: TaskKey) -> Result<()>;
     /// Removes the node and everything beneath it, which must hold no processes.
     fn remove(&self, node: Node) -> Result<()>;
@@ -103,7 +104,7 @@ pub(crate) trait Backend: Debug + Send + Sync {
     fn memory_used(&self, task: TaskKey) -> Result<Memory>;
     /// Freezes or thaws one best-effort job, or all of them.
     fn set_frozen(&self, job: Option<JobId>, frozen: bool) -> Result<()>;
-    fn set_cpus(&self, job: JobId, cpus: &CpuSet) -> Result<()>;
+    fn set_cpus(&self, job: Node, cpus: &CpuSet) -> Result<()>;
 
     /// Like `pids`, but may be a second old if that is cheaper.
     fn recent_pids(&self, task: TaskKey) -> Result<Vec<u32>> {
@@ -119,6 +120,10 @@ pub(crate) trait Backend: Debug + Send + Sync {
         Ok(())
     }
 
+    fn weigh_batch_job(&self, _job: JobId, _cpu: Millicores) -> Result<()> {
+        Ok(())
+    }
+
     fn memory_limit(&self) -> Option<Memory> {
         None
     }
@@ -129,6 +134,14 @@ pub(crate) trait Backend: Debug + Send + Sync {
 
     fn oom_kills(&self, _task: TaskKey) -> u64 {
         0
+    }
+
+    fn ran_out_of_own_memory(&self, _task: TaskKey) -> bool {
+        false
+    }
+
+    fn left_in_memory(&self) -> Memory {
+        Memory(0)
     }
 
     fn limit_processes(&self, _task: TaskKey, _limit: u32) -> Result<()> {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use crate::process::threads;
+use crate::{CpuSet, process::threads};
 
 /// The most threads of one task whose run-queue delay is read. A sample is enough for a mean.
 const MAX_THREADS: usize = 12;
@@ -64,9 +64,10 @@ pub struct Receivers(Followed);
 impl Receivers {
     /// Finds them, unless this is a container that cannot see them. It reads a file for each kernel thread.
     pub fn list() -> Vec<u32> {
+        let cpus = CpuSet::allowed().ok();
         let receives = |thread: &u32| {
             let name = fs::read_to_string(format!("/proc/{thread}/comm")).unwrap_or_default();
-            ["ksoftirqd/", "napi/", "backlog_napi/"].iter().any(|it| name.starts_with(it))
+            is_receiver(name.trim_end(), cpus.as_ref())
         };
         let all = fs::read_to_string("/proc/2/task/2/children").unwrap_or_default();
         all.split_whitespace().filter_map(|id| id.parse().ok()).filter(receives).collect()
@@ -81,6 +82,17 @@ impl Receivers {
     pub fn take_longest_wait(&mut self) -> Duration {
         let waited = self.0.growth(waits).into_iter().map(|(_, [waited, _])| waited);
         Duration::from_nanos(waited.max().unwrap_or(0))
+    }
+}
+
+/// An agent that is confined to some `cpus` shares its machine, and the other CPUs serve other hosts.
+fn is_receiver(name: &str, cpus: Option<&CpuSet>) -> bool {
+    let is_ours = |cpu: &str| cpus.is_none_or(|cpus| cpus.iter().any(|it| cpu.parse() == Ok(it)));
+    match name.split_once('/') {
+        Some(("ksoftirqd", cpu)) => is_ours(cpu),
+        // A thread's name is cut at 15 bytes, which can hide its CPU.
+        Some((kind, _)) => ["napi", "backlog_napi"].contains(&kind),
+        None => false,
     }
 }
 
@@ -128,5 +140,17 @@ impl RunQueueCounter {
             }
         }
         total
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_on_another_hosts_cpu_is_not_this_hosts() {
+        let cpus = "1,12".parse().unwrap();
+        let names = ["ksoftirqd/12", "ksoftirqd/2", "napi/eth0-7", "kworker/1:0"];
+        assert_eq!(names.map(|name| is_receiver(name, Some(&cpus))), [true, false, true, false]);
     }
 }

@@ -83,15 +83,39 @@ impl DiskCounter {
     }
 }
 
+/// The bytes that one process writes.
+#[derive(Debug)]
+pub struct WriteCounter {
+    io: Option<File>,
+    counted: u64,
+}
+
+impl WriteCounter {
+    /// Counts from the process's start.
+    pub fn of(pid: u32) -> Self {
+        Self { io: open(pid).ok(), counted: 0 }
+    }
+
+    /// The bytes since the last call, unless the process has gone.
+    pub fn take(&mut self) -> Option<u64> {
+        let [_, written] = read_and_written(self.io.as_ref()?)?;
+        Some(written.saturating_sub(std::mem::replace(&mut self.counted, written)))
+    }
+}
+
 fn open(pid: u32) -> std::io::Result<File> {
     File::open(format!("/proc/{pid}/io"))
 }
 
 fn total(io: &File) -> Option<u64> {
+    read_and_written(io).map(|[read, written]| read + written)
+}
+
+fn read_and_written(io: &File) -> Option<[u64; 2]> {
     let mut buffer = [0; 256];
     let length = io.read_at(&mut buffer, 0).ok()?;
     let text = str::from_utf8(&buffer[..length]).ok()?;
-    Some(field(text, "read_bytes:")? + field(text, "write_bytes:")?)
+    Some([field(text, "read_bytes:")?, field(text, "write_bytes:")?])
 }
 
 #[cfg(test)]

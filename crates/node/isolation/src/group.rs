@@ -102,6 +102,11 @@ impl TaskGroup {
         self.host.backend.oom_kills(self.key)
     }
 
+    /// Whether it has needed more than its own limit. If not, any kill was for the host's lack.
+    pub fn ran_out_of_own_memory(&self) -> bool {
+        self.host.backend.ran_out_of_own_memory(self.key)
+    }
+
     /// Limits its processes and threads together.
     pub fn limit_processes(&self, limit: u32) -> Result<()> {
         self.host.backend.limit_processes(self.key, limit)
@@ -160,6 +165,16 @@ impl JobGroup {
         self.job
     }
 
+    /// Sets its CPU weight among the best-effort jobs. A new group has that of one core.
+    pub fn set_weight(&self, cpu: Millicores) -> Result<()> {
+        unless_gone(self.host.backend.weigh_batch_job(self.job, cpu))
+    }
+
+    /// Whether it has a group on this host.
+    pub fn exists(&self) -> bool {
+        self.host.backend.exists(batch_job(self.job))
+    }
+
     /// The CPU time that the job has used since it came to this host.
     pub fn cpu_time(&self) -> Result<Duration> {
         self.host.backend.cpu_time(batch_job(self.job))
@@ -196,7 +211,7 @@ impl JobGroup {
                 self.host.cpus().clone()
             }
         };
-        self.host.backend.set_cpus(self.job, &cpus)
+        self.host.backend.set_cpus(batch_job(self.job), &cpus)
     }
 
     /// Caps its CPU time.
@@ -212,6 +227,11 @@ impl JobGroup {
     /// Caps its reads, and its writes, on each disk. On cgroup v1, buffered writes escape.
     pub fn set_disk_rate(&self, bytes_per_second: Option<u64>) -> Result<()> {
         self.host.backend.set_disk_rate(self.job, bytes_per_second)
+    }
+
+    /// The `SO_PRIORITY` with which another process can send in the job's class, if the link is shaped.
+    pub fn network_priority(&self) -> Option<u32> {
+        self.host.shaper.as_ref()?.priority(self.job)
     }
 
     /// Caps what it sends on the shaped interface. This runs `tc`, and so may take long.

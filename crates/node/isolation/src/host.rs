@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, Memory, Millicores};
 
 use crate::{
-    CpuSet, Error, Home, JobGroup, Link, Result, TaskGroup, TaskKey,
+    CpuSet, Error, Home, JobGroup, Link, Result, TaskGroup, TaskKey, Writes,
     backend::{Backend, Node},
     cgroup::Cgroups,
     egress::Egress,
@@ -119,6 +119,11 @@ impl Isolation {
         self.backend.cpu_limit().filter(|limit| limit.cores() < self.cpus.count() as f64)
     }
 
+    /// What tasks that have ended left in file systems that are kept in memory.
+    pub fn left_in_memory(&self) -> Memory {
+        self.backend.left_in_memory()
+    }
+
     /// The machine's memory, or the limit of a cgroup above the tasks if that is less.
     pub fn memory(&self) -> Memory {
         let system = rustix::system::sysinfo();
@@ -147,6 +152,9 @@ impl Isolation {
         missing.extend(self.shared_quota().map(|quota| {
             format!("CPU priority (all tasks share a quota of {quota}; give fewer `--cpus`)")
         }));
+        if !Writes::can_be_paced() {
+            missing.push("paced writeback (needs root and Linux 6.5)".to_owned());
+        }
         if self.egress.is_none() {
             let needs = "needs root and a cgroup v2 tree";
             missing.push(format!("a count of batch work's UDP and brief connections ({needs})"));
@@ -170,6 +178,11 @@ impl Isolation {
     /// The knobs over all of one best-effort job's tasks on this host.
     pub fn batch_job(&self, job: JobId) -> JobGroup {
         JobGroup { host: self.clone(), job }
+    }
+
+    /// The best-effort job of this host that a process belongs to.
+    pub fn batch_job_of(&self, pid: u32) -> Option<JobId> {
+        self.backend.batch_job_of(pid)
     }
 
     /// The CPU time used so far by all committed tasks, or by all best-effort tasks.

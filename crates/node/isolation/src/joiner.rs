@@ -4,7 +4,7 @@ use std::{
     fs::File,
     io::{self, Write},
     os::fd::{AsFd, AsRawFd},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use rustix::{
@@ -34,6 +34,32 @@ pub struct Joiner {
     pub(crate) unified: Option<File>,
 }
 
+/// A [`Joiner`] that can be sent to another program, for a process that joins a task which is running.
+/// Without cgroups, such a process gets the task's priorities but does not count as part of it.
+#[derive(Debug, serde::Serialize, serde::Deserialize)]
+pub struct Invitation {
+    cgroups: Vec<PathBuf>,
+    affinity: Option<Vec<usize>>,
+    idle_policy: bool,
+    best_effort: bool,
+}
+
+impl Invitation {
+    /// Opens the task's group again.
+    pub fn accept(&self) -> Result<Joiner> {
+        let mask = |cpus: &Vec<usize>| {
+            let mut mask = thread::CpuSet::new();
+            cpus.iter().for_each(|cpu| mask.set(*cpu));
+            mask
+        };
+        Ok(Joiner {
+            cgroups: self.cgroups.iter().map(|path| Joiner::open(path)).collect::<Result<_>>()?,
+            affinity: self.affinity.as_ref().map(mask),
+            ..Joiner::new(self.best_effort, None, self.idle_policy)
+        })
+    }
+}
+
 impl Joiner {
     pub(crate) fn new(best_effort: bool, affinity: Option<&CpuSet>, idle_policy: bool) -> Self {
         Self {
@@ -49,6 +75,20 @@ impl Joiner {
     pub(crate) fn open(path: &Path) -> Result<File> {
         let file = File::options().write(true).open(path);
         file.map_err(|cause| Error::new(format!("open {}", path.display()), cause))
+    }
+
+    /// Describes it for another program.
+    pub fn invitation(&self) -> io::Result<Invitation> {
+        let path = |file: &File| std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        let cpus = |mask: thread::CpuSet| {
+            (0..thread::CpuSet::MAX_CPU).filter(|cpu| mask.is_set(*cpu)).collect()
+        };
+        Ok(Invitation {
+            cgroups: self.cgroups.iter().map(path).collect::<io::Result<_>>()?,
+            affinity: self.affinity.map(cpus),
+            idle_policy: self.idle_policy,
+            best_effort: self.best_effort,
+        })
     }
 
     /// Forks a process whose parent is the caller's parent. Returns its id, and `None` in the process.

@@ -13,11 +13,13 @@
 //! The two trees are siblings so that best-effort work yields to the agent too. To yield to other
 //! systemd units, the batch tree goes beneath an idle unit of its own: see [`Home::with_batch`].
 
+mod accepted;
 mod backend;
 mod bpf;
 mod cgroup;
 mod counters;
 mod cpuset;
+mod dirty;
 mod disk_use;
 mod egress;
 mod error;
@@ -34,19 +36,23 @@ mod sockets;
 mod tap;
 mod topology;
 mod workers;
+mod writes;
 
+pub use accepted::{Accepted, Closings};
 pub use counters::{Receivers, RunQueue, RunQueueCounter};
 pub use cpuset::CpuSet;
-pub use disk_use::DiskCounter;
+pub use dirty::{DirtyFiles, Flush};
+pub use disk_use::{DiskCounter, WriteCounter};
 pub use error::{Error, Result};
 pub use group::{JobGroup, TaskGroup, TaskKey};
 pub use home::Home;
 pub use host::{Config, Isolation, Knobs};
-pub use joiner::Joiner;
+pub use joiner::{Invitation, Joiner};
 pub use link::Link;
 pub use nat::{Ends, Nat, Redirect};
 pub use qdisc::{Qdisc, Qdiscs};
 pub use rustix::process::Signal;
-pub use sockets::{Call, Socket, SocketId, Sockets, socket_inodes};
+pub use sockets::{Call, Socket, SocketId, Sockets, ephemeral_ports, socket_inodes, tcp_sockets};
 pub use tap::{Bell, Packet, Stacked, Tap};
 pub use workers::WorkerCounter;
+pub use writes::{FileId, Writes};

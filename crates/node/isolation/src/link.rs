@@ -105,9 +105,13 @@ impl Shaper {
         if !lists(present, class) {
             self.set_class(class, self.bits_per_second)?;
         }
-        self.egress.mark(job, ROOT << 16 | class as u32)?;
+        self.egress.mark(job, priority(class))?;
         classes.insert(job, (class, self.bits_per_second));
         Ok(())
+    }
+
+    pub fn priority(&self, job: JobId) -> Option<u32> {
+        self.classes.lock().get(&job).map(|(class, _)| priority(*class))
     }
 
     pub fn forget(&self, job: JobId) -> Result<()> {
@@ -157,6 +161,10 @@ impl Shaper {
         ))
         .map(drop)
     }
+}
+
+fn priority(class: u64) -> u32 {
+    ROOT << 16 | class as u32
 }
 
 fn lists(listing: &str, class: u64) -> bool {

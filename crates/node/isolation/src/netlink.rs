@@ -9,6 +9,9 @@ use crate::{Error, Result};
 const HEADER_BYTES: usize = 16;
 /// The kernel sends no larger datagram in a dump.
 const BUFFER_BYTES: usize = 32 << 10;
+/// The kernel keeps twice this for announcements, which is room for about so many.
+const ANNOUNCEMENT_BYTES: usize = 2 << 20;
+const MAX_ANNOUNCEMENTS: usize = 4096;
 
 #[derive(Debug)]
 pub(crate) struct Netlink {
@@ -27,6 +30,29 @@ impl Netlink {
         )
         .map_err(|cause| Error::new("open a netlink socket", cause))?;
         Ok(Self { socket, buffer: vec![0; BUFFER_BYTES] })
+    }
+
+    /// Joins the multicast `groups` in this mask.
+    pub fn subscribe(&self, groups: u32) -> Result<()> {
+        net::sockopt::set_socket_recv_buffer_size_force(&self.socket, ANNOUNCEMENT_BYTES)
+            .and_then(|()| {
+                net::bind(&self.socket, &net::netlink::SocketAddrNetlink::new(0, groups))
+            })
+            .map_err(|cause| Error::new("subscribe to the kernel's announcements", cause))
+    }
+
+    /// Passes the payload of each announcement that waits to `each`.
+    pub fn take_announcements(&mut self, mut each: impl FnMut(&[u8])) {
+        for _ in 0..MAX_ANNOUNCEMENTS {
+            match net::recv(&self.socket, &mut self.buffer[..], RecvFlags::DONTWAIT) {
+                Ok((received, _)) => {
+                    each(self.buffer.get(HEADER_BYTES..received).unwrap_or_default())
+                }
+                // Some found no room, and the others still wait.
+                Err(rustix::io::Errno::NOBUFS) => {}
+                Err(_) => return,
+            }
+        }
     }
 
     /// Sends one request and passes each answer's payload to `each`. A request that the kernel

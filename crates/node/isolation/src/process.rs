@@ -157,6 +157,11 @@ impl Backend for Processes {
         Ok(self.members(task, CENSUS_LIFE))
     }
 
+    fn batch_job_of(&self, pid: u32) -> Option<JobId> {
+        let (session, mut tasks) = (Stat::of(pid)?.session, self.tasks(Node::BATCH).into_iter());
+        tasks.find(|&task| self.session(task) == Some(session)).map(|task| task.job)
+    }
+
     fn kill(&self, task: TaskKey) -> Result<()> {
         self.signal(task, Duration::ZERO, Signal::KILL)
     }
@@ -191,8 +196,8 @@ impl Backend for Processes {
         try_all(tasks.map(|task| self.signal(task, CENSUS_LIFE, signal)))
     }
 
-    fn set_cpus(&self, job: JobId, cpus: &CpuSet) -> Result<()> {
-        set_affinity(&self.recent_members(batch_job(job)), cpus);
+    fn set_cpus(&self, job: Node, cpus: &CpuSet) -> Result<()> {
+        set_affinity(&self.recent_members(job), cpus);
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use rustix::time::{ClockId, clock_getres};
 
 use crate::{
-    Result,
+    Accepted, Result,
     netlink::{Netlink, attribute, u16_at, u32_at, u64_at},
 };
 
@@ -18,13 +18,15 @@ const INET_DIAG_REQ_BYTECODE: u16 = 1;
 const INET_DIAG_BC_JMP: u8 = 1;
 const INET_DIAG_BC_S_EQ: u8 = 11;
 const INET_DIAG_BC_CGROUP_COND: u8 = 13;
-const INET_DIAG_INFO: u16 = 2;
+pub(crate) const INET_DIAG_INFO: u16 = 2;
 const INET_DIAG_SKMEMINFO: u16 = 7;
 const WITH_QUEUES: u8 = 1 << (INET_DIAG_INFO - 1) | 1 << (INET_DIAG_SKMEMINFO - 1);
 const ESTABLISHED: u32 = 1 << 1;
 const LISTEN: u32 = 1 << 10;
+/// Every state but `CLOSE` and `LISTEN`.
+const CONNECTED: u32 = 0xffe & !(1 << 7 | LISTEN);
 const ID_BYTES: usize = 48;
-const MESSAGE_BYTES: usize = 72;
+pub(crate) const MESSAGE_BYTES: usize = 72;
 
 /// The most ports, and the most cgroups, that one filter names.
 const MAX_NAMED: usize = 2048;
@@ -99,6 +101,13 @@ impl Sockets {
         self.list(ESTABLISHED, &only_at(ports), |_| true)
     }
 
+    /// The same connections, by their clients.
+    pub fn accepted(&mut self, ports: &[u16]) -> Result<Vec<Accepted>> {
+        let (mut found, wanted) = (Vec::new(), 1 << (INET_DIAG_INFO - 1));
+        self.dump(ESTABLISHED, wanted, &only_at(ports), |it| found.extend(Accepted::parse(it)))?;
+        Ok(found)
+    }
+
     /// The connections with these `inodes`, which are in rising order. The kernel cannot pick those out,
     /// so this takes a microsecond or two for every connection on the machine.
     pub fn connections_of(&mut self, inodes: &[u32]) -> Result<Vec<Socket>> {
@@ -128,6 +137,13 @@ impl Sockets {
                 found.extend(call(answer));
             },
         )?;
+        Ok(found)
+    }
+
+    /// Every connection that has a port, from its first packet until the end of its `TIME_WAIT`.
+    pub fn holding_ports(&mut self) -> Result<Vec<Call>> {
+        let mut found = Vec::new();
+        self.dump(CONNECTED, 0, &[], |answer| found.extend(call(answer)))?;
         Ok(found)
     }
 
@@ -192,6 +208,28 @@ impl Sockets {
     }
 }
 
+/// The ports that the kernel gives to outgoing connections.
+pub fn ephemeral_ports() -> Option<std::ops::RangeInclusive<u16>> {
+    let range = crate::error::read("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let (first, last) = range.trim().split_once('\t')?;
+    Some(first.parse().ok()?..=last.parse().ok()?)
+}
+
+/// How many TCP sockets this network namespace has, those in `TIME_WAIT` included. It lists none.
+pub fn tcp_sockets() -> usize {
+    let count = |file, protocol, key| {
+        let text = crate::error::read(format!("/proc/thread-self/net/{file}")).ok()?;
+        let line = text.lines().find_map(|line| line.strip_prefix(protocol))?;
+        line.split(' ').skip_while(|word| *word != key).nth(1)?.parse::<usize>().ok()
+    };
+    let kinds = [
+        ("sockstat", "TCP:", "inuse"),
+        ("sockstat", "TCP:", "tw"),
+        ("sockstat6", "TCP6:", "inuse"),
+    ];
+    kinds.into_iter().filter_map(|(file, protocol, key)| count(file, protocol, key)).sum()
+}
+
 fn request(SocketId { family, id }: SocketId, states: u32, wanted: u8) -> Vec<u8> {
     [&[family, libc::IPPROTO_TCP as u8, wanted, 0][..], &states.to_ne_bytes(), &id].concat()
 }
@@ -229,13 +267,16 @@ fn filter(rules: impl Iterator<Item = (Vec<u8>, bool)>, keep_others: bool) -> Ve
 }
 
 fn call(message: &[u8]) -> Option<Call> {
+    Some(Call { inode: u32_at(message, 68)?, user: u32_at(message, 64)?, to: far_end(message)? })
+}
+
+pub(crate) fn far_end(message: &[u8]) -> Option<SocketAddr> {
     let address = message.get(24..)?;
     let address = match i32::from(message[0]) {
         libc::AF_INET => IpAddr::from(*address.first_chunk::<4>()?),
         _ => IpAddr::from(*address.first_chunk::<16>()?).to_canonical(),
     };
-    let to = SocketAddr::new(address, u16::from_be(u16_at(message, 6)?));
-    Some(Call { inode: u32_at(message, 68)?, user: u32_at(message, 64)?, to })
+    Some(SocketAddr::new(address, u16::from_be(u16_at(message, 6)?)))
 }
 
 fn parse(message: &[u8]) -> Option<Socket> {

@@ -123,6 +123,7 @@ fn a_task_over_its_memory_is_killed_or_the_gap_is_reported() {
     }
     let hog = host.start(SERVICE, "head -c 200000000 /dev/zero | tail");
     eventually("the kernel kills it", || hog.oom_kills() > 0);
+    assert!(hog.ran_out_of_own_memory());
 }
 
 /// A cgroup beneath this process's, as a unit's would be elsewhere. It is not made yet.
@@ -263,4 +264,34 @@ fn a_process_that_starts_while_a_v1_batch_cgroup_is_gone_uses_it_as_the_others_d
     for idle in holders.iter().filter_map(|it| fs::read_to_string(it.dir.join("cpu.idle")).ok()) {
         assert_eq!(idle.trim(), "1");
     }
+}
+
+#[test]
+fn a_kill_for_a_limit_above_the_task_is_not_its_own() {
+    let mut host = Host::open(Isolation::open, "above");
+    if host.isolation.missing_controls().iter().any(|gap| gap.contains("memory limits")) {
+        return;
+    }
+    let (cached, go) =
+        (tempfile::NamedTempFile::new_in("/var/tmp").unwrap(), tempfile::tempdir().unwrap());
+    // Its page cache touches its own limit first.
+    let script = format!(
+        "head -c 100000000 /dev/zero > {}; touch {1}/full; until [ -e {1}/go ]; do sleep 0.05; done; \
+         head -c 50000000 /dev/zero | tail",
+        cached.path().display(),
+        go.path().display()
+    );
+    let task = host.start(BATCH, &script);
+    eventually("it has written", || go.path().join("full").exists());
+    let groups = fs::read_to_string(format!("/proc/{}/cgroup", host.children[0].id())).unwrap();
+    let path_in = |tree| groups.lines().find_map(|line| Some(line.split_once(tree)?.1));
+    let limit = match path_in(":memory:") {
+        Some(own) => format!("/sys/fs/cgroup/memory{own}/../memory.limit_in_bytes"),
+        None => format!("/sys/fs/cgroup{}/../memory.max", path_in("0::").unwrap()),
+    };
+    cached.as_file().sync_all().unwrap();
+    fs::write(limit, "30000000").unwrap();
+    fs::write(go.path().join("go"), "").unwrap();
+    eventually("the kernel kills it", || task.oom_kills() > 0);
+    assert!(!task.ran_out_of_own_memory());
 }

@@ -2,12 +2,16 @@
 
 export const LARGEST_PAGE = 10_000;
 
+/** Asks for history even while it may be short, with the reason. */
+export const PROVISIONAL = { provisional: "true" };
+
 export class Unauthorized extends Error {}
 export class NotFound extends Error {}
 
 /** @param {string} token */
 export function setToken(token) {
   sessionStorage.setItem("token", token.trim());
+  sessionStorage.removeItem("team");
 }
 
 /**
@@ -20,6 +24,9 @@ export async function get(segments, query = {}) {
   const token = sessionStorage.getItem("token");
   if (!token) throw new Unauthorized();
   const search = new URLSearchParams(Object.entries(query).map(([key, value]) => [key, `${value}`]));
+  const team = sessionStorage.getItem("team");
+  const isOfOneJob = "job" in query || (segments[0] === "jobs" && segments.length > 1);
+  if (team && !isOfOneJob && segments[0] !== "teams") search.set("team", team);
   const response = await fetch(`/v1/${segments.map(encodeURIComponent).join("/")}?${search}`, {
     headers: { Authorization: `Bearer ${encodeURI(token)}` },
     signal: AbortSignal.timeout(10_000),

@@ -6,10 +6,12 @@ import { milliseconds, number } from "./format.js";
 
 /** @type {(capacity: Capacity) => string} */
 function summary({ rate: { low, high }, proven_rate, limit }) {
-  const sure =
-    low === null
+  const proven =
+    proven_rate === null
       ? "No rate is proven yet."
-      : `It can be promised ${number(low)} requests a second, and has been seen to hold at ${number(proven_rate ?? low)}.`;
+      : `It can be promised ${number(proven_rate)} requests a second, at which it has held.`;
+  const isBeyond = low !== null && low > (proven_rate ?? 0);
+  const sure = isBeyond ? `${proven} An estimate, which is not proven, is ${number(low)} or more.` : proven;
   return high === null
     ? `${sure} No limit is known.`
     : `${sure} Over ${number(high)} would be refused${limit ? `: ${limit}` : ""}.`;

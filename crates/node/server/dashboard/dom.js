@@ -41,8 +41,8 @@ export const section = (title, ...children) =>
 /** @type {(text: string) => HTMLElement} */
 export const note = (text) => html("p", { class: "faint" }, text);
 
-/** @type {(state: string) => HTMLElement} */
-export const badge = (state) => html("span", { class: `badge ${state}` }, state.replace("_", " "));
+/** @type {(state: string, label?: string) => HTMLElement} */
+export const badge = (state, label = state.replace("_", " ")) => html("span", { class: `badge ${state}` }, label);
 
 /** @type {(kind: "job" | "host", name: string | null) => Child} */
 export const link = (kind, name) => (name ? html("a", { href: `#/${kind}/${encodeURIComponent(name)}` }, name) : "");
@@ -73,6 +73,10 @@ export const legend = (entries) =>
     { class: "row faint" },
     ...entries.map(([label, kind]) => html("span", { class: `key key-${kind}` }, label)),
   );
+
+/** @type {(reason: string | undefined) => HTMLElement[]} */
+export const provisionalNote = (reason) =>
+  reason ? [html("p", { class: "caution" }, `These figures may be short: ${reason}`)] : [];
 
 /** @type {(notes: Note[]) => HTMLElement[]} */
 export const cautions = (notes) => notes.map(({ cause, cure }) => html("p", { class: "caution" }, `${cause}: ${cure}`));

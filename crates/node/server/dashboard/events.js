@@ -2,7 +2,7 @@
 
 import { changed } from "./address.js";
 import { eventsOf, LARGEST_PAGE } from "./api.js";
-import { html, link, note, section, table } from "./dom.js";
+import { html, link, note, provisionalNote, section, table } from "./dom.js";
 import { length, moment, number, share } from "./format.js";
 
 const FIRST_READ = 100;
@@ -32,16 +32,21 @@ export const allEvents = (which, subject) =>
   );
 
 /** Each breach links to a chart of its time.
- * @type {(incidents: Incident[]) => HTMLElement} */
-export function breachSection(incidents) {
+ * @type {(incidents: Incident[], provisional?: string) => HTMLElement} */
+export function breachSection(incidents, provisional) {
   const chart = (/** @type {Incident} */ { job, start, end }) =>
     html("a", { href: `#/job/${encodeURIComponent(job)}?range=${end - start + 60}&to=${end + 30}` }, moment(start));
   return section(
     "Breaches in the last hour",
+    ...provisionalNote(provisional),
     table(
       "breaches",
       incidents,
-      { key: ({ job, start }) => `${job} ${start}`, empty: "There were none.", first: 5 },
+      {
+        key: ({ job, start }) => `${job} ${start}`,
+        empty: provisional ? "None is known." : "There were none.",
+        first: 5,
+      },
       {
         Service: (incident) => link("job", incident.job),
         Began: chart,

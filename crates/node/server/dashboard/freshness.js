@@ -12,10 +12,20 @@ const warning = /** @type {HTMLElement} */ (document.querySelector("#warning"));
 /** @type {number | null} When the figures on the page were asked for. */
 let askedAt = null;
 let problem = "";
+/** @type {number | null} Since when a page that has no figures yet has waited for them. */
+let waitingSince = null;
+
+/** Another page is on its way, and the warning stays until it has come.
+ * @type {() => void} */
+export function loading() {
+  waitingSince ??= askedAt !== null && Date.now() - askedAt > FRESH_MS ? askedAt : Date.now();
+  askedAt = null;
+  show();
+}
 
 /** @type {(asked: number | null) => void} */
 export function drawn(asked) {
-  [askedAt, problem] = [asked, ""];
+  [askedAt, waitingSince, problem] = [asked, null, ""];
   show();
 }
 
@@ -44,7 +54,7 @@ function otherServers() {
 }
 
 function show() {
-  const age = askedAt === null ? 0 : Date.now() - askedAt;
+  const age = Date.now() - (askedAt ?? waitingSince ?? Date.now());
   const stale = problem !== "" || age > FRESH_MS;
   document.body.classList.toggle("stale", stale);
   status.textContent = stale ? "Not up to date" : askedAt === null ? "" : `Updated ${moment(askedAt / 1000)}`;

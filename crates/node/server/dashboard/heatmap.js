@@ -64,7 +64,7 @@ function describe(host) {
 
 /** @type {(hosts: Host[], chosen: string) => HTMLElement[]} */
 export function heatMap(hosts, chosen) {
-  const measure = MEASURES[chosen] ?? MEASURES.tail;
+  const measure = (Object.hasOwn(MEASURES, chosen) && MEASURES[chosen]) || MEASURES.tail;
   const [width, style] = [drawingWidth(), getComputedStyle(document.body)];
   hosts = hosts.toSorted((a, b) => byName.compare(a.name, b.name));
   const size = Math.max(4, Math.min(28, Math.floor(Math.sqrt((width * MAX_HEIGHT) / Math.max(1, hosts.length)))));

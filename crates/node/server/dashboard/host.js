@@ -33,6 +33,7 @@ export async function hostPage(name) {
       {},
       html("h1", {}, host.name, " ", badge(hostState(host))),
       note([counted(host.tasks, "task"), ...labels].join(" · ")),
+      ...(host.health ? [note(`${host.health.sick ? "Sick" : "On probation"}: ${host.health.reason}`)] : []),
       ...host.missing_controls.map((control) => note(`Lacks ${control}`)),
     ),
     html(
@@ -54,6 +55,7 @@ export async function hostPage(name) {
         usage ? number(usage.best_effort_cpu) : "–",
         usage ? (host.throttled ? "throttled" : "not throttled") : age(host),
       ),
+      tile("Cores used outside tasks", usage ? number(usage.other_cpu) : "–", "by other programs, and the agent"),
     ),
     section("The last quarter of an hour", ...charts(windows, budget.cpu, time)),
     section("Tasks", taskTable(tasks)),

@@ -1,12 +1,14 @@
 // One job: its requests now and over time, why it is as it is, its capacity, tasks, events and output.
 
-import { get, NotFound } from "./api.js";
+import { get, NotFound, PROVISIONAL } from "./api.js";
 import { capacitySection } from "./capacity.js";
 import { badge, cautions, html, link, note, section, table, tile } from "./dom.js";
 import { allEvents, breachSection, eventTable } from "./events.js";
 import { counted, failedShare, milliseconds, moment, number, quantile, SOURCES, share } from "./format.js";
 import { latencySection } from "./latency.js";
 import { outputSection } from "./output.js";
+import { routeSection } from "./routes.js";
+import { rolloutSection, versionSection } from "./versions.js";
 
 // Tasks come oldest first, so those that still run are picked from many more.
 const TASKS_READ = 2000;
@@ -19,7 +21,7 @@ export async function jobPage(name, query) {
   /** @type {[Why, Job | null]} */
   const [why, job] = await Promise.all([
     get(["jobs", name, "why"]),
-    get(["jobs", name], { limit: TASKS_READ }).catch((error) =>
+    get(["jobs", name], { limit: TASKS_READ, current_run: "true" }).catch((error) =>
       error instanceof NotFound ? null : Promise.reject(error),
     ),
   ]);
@@ -36,21 +38,36 @@ export async function jobPage(name, query) {
   // Only `why` knows of a job that was never admitted.
   if (!job) return [html("h1", {}, name, " ", badge("refused")), explanation, events];
 
-  const [[latency, ...rest], output] = await Promise.all([measurements(job, query), outputSection(name)]);
+  const [[latency, ...rest], output, versions] = await Promise.all([
+    measurements(job, query),
+    outputSection(name),
+    versionSection(name),
+  ]);
   const schedule = job.next_run ? [`runs on ${job.spec.schedule} (UTC), next at ${moment(job.next_run)}`] : [];
+  const unheard = `The hosts of ${counted(job.unheard_tasks, "task")} are not heard, so their requests and throttles are unknown.`;
   const facts = [job.promise ?? job.class, `version ${job.version}`, job.state, ...schedule].join(" · ");
   return [
     html(
       "div",
       {},
-      html("h1", {}, job.name, " ", badge(job.promise_state ?? jobState(job))),
+      html(
+        "h1",
+        {},
+        job.name,
+        " ",
+        badge(job.promise_state ?? jobState(job)),
+        ...(job.refusal ? [" ", badge("refused", "latest change refused")] : []),
+      ),
       note(facts),
+      ...(job.unheard_tasks > 0 ? [html("p", { class: "caution" }, unheard)] : []),
       ...cautions(job.notes),
     ),
     ...tiles(job),
+    ...rolloutSection(job),
     ...(latency ? [latency] : []),
     explanation,
     ...rest,
+    versions,
     section("Tasks", ...taskTable(job)),
     events,
     output,
@@ -61,21 +78,36 @@ export async function jobPage(name, query) {
  * @type {(job: Job, query: URLSearchParams) => Promise<HTMLElement[]>} */
 async function measurements(job, query) {
   if (job.class === "best-effort") return [];
-  /** @type {[{time: number, incidents: Incident[]}, Capacity | null]} */
-  const [{ time, incidents }, capacity] = await Promise.all([
-    get(["incidents"]),
+  /** @type {[IncidentList, Capacity | null, HTMLElement]} */
+  const [{ time, incidents, provisional }, capacity, routes] = await Promise.all([
+    get(["incidents"], PROVISIONAL),
     job.promise_state ? get(["jobs", job.name, "capacity"]) : null,
+    routeSection(job.name, query),
   ]);
-  const breaches = job.promise ? [breachSection(incidents.filter((incident) => incident.job === job.name))] : [];
-  return [await latencySection(job, time, query), ...breaches, ...(capacity ? [capacitySection(capacity)] : [])];
+  const breaches = job.promise
+    ? [
+        breachSection(
+          incidents.filter((incident) => incident.job === job.name),
+          provisional,
+        ),
+      ]
+    : [];
+  return [
+    await latencySection(job, time, query),
+    routes,
+    ...breaches,
+    ...(capacity ? [capacitySection(capacity)] : []),
+  ];
 }
 
 /** @type {(job: Job) => HTMLElement[]} */
-function tiles({ measured, throttled, promise }) {
+function tiles({ measured, unheard, throttled, promise }) {
   const all = [];
+  if (unheard && promise) all.push(tile("Requests a second", "unknown", "the last 10 s were not all measured"));
   if (measured) {
     const { tails, count, seconds, late, failed, unread, source, coverage } = measured;
     const partial = coverage < 1 ? `, ${share(coverage, 1)} coverage` : "";
+    const period = coverage < 1 ? `the ${seconds} s that were heard` : `the last ${seconds} s`;
     all.push(
       ...tails.map((tail) =>
         tile(
@@ -84,11 +116,11 @@ function tiles({ measured, throttled, promise }) {
           tail.target_ms ? `the target is ${milliseconds(tail.target_ms)}` : "nothing is promised",
         ),
       ),
-      ...(promise ? [tile("Late", share(late, count), `${number(late)} in the last ${seconds} s`)] : []),
+      ...(promise ? [tile("Late", share(late, count), `${number(late)} in ${period}`)] : []),
       tile(
         "Failed",
         failedShare(measured),
-        `${number(failed)}${unread > 0 ? `, and ${number(unread)} unread,` : ""} in the last ${seconds} s`,
+        `${number(failed)}${unread > 0 ? `, and ${number(unread)} unread,` : ""} in ${period}`,
       ),
       tile("Requests a second", number(count / seconds), SOURCES[source] + partial),
     );
@@ -117,6 +149,7 @@ function taskTable({ name, tasks, batch, next }) {
     { key: (task) => task.id, empty: "It has none." },
     {
       Task: (task) => `${task.id}`,
+      Version: (task) => `${task.version ?? ""}`,
       Host: (task) => link("host", task.host),
       State: (task) => badge(task.ready && !batch ? "ready" : task.state),
       Cores: (task) => number(task.cpu),

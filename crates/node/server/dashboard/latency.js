@@ -1,18 +1,24 @@
 // A service's requests over time: its tail against each target, and the share that was late or failed.
 
 import { changed } from "./address.js";
-import { eventsOf, get } from "./api.js";
+import { eventsOf, get, PROVISIONAL } from "./api.js";
 import { Frame, logAxis, plainAxis, timeAxis } from "./chart.js";
-import { choices, html, legend, note, section } from "./dom.js";
+import { choices, html, legend, note, provisionalNote, section } from "./dom.js";
 import { failedShare, length, milliseconds, moment, number, quantile, SOURCES, share } from "./format.js";
 
 const RANGES = { 120: "2 min", 900: "15 min", 3600: "1 hour", 86400: "1 day", 604800: "1 week", 2592000: "30 days" };
+const VIEWS = { requests: "Requests", callers: "Callers", spans: "Spans" };
 const LONGEST = 40 * 86_400;
 const POINTS = 300;
+/** The newest seconds' measurements are still on their way. */
+const ARRIVING_SECONDS = 2;
 /** Enough for the marks of a chart. */
 const EVENTS_READ = 1000;
 
 /** @typedef {{windows: LatencyWindow[], events: ClusterEvent[], from: number, to: number, what: string}} Period */
+
+/** @type {(ms: number) => string} */
+const axisTime = (ms) => (ms >= 10_000 ? `${number(ms / 1000)} s` : milliseconds(ms));
 
 /** @type {(window: LatencyWindow) => number} */
 const missed = (window) => window.missed;
@@ -20,23 +26,6 @@ const missed = (window) => window.missed;
 /** @type {(window: LatencyWindow) => string} */
 const outcomes = (window) =>
   `${number(window.count)} requests, ${number(missed(window) - window.errors)} late, ${number(window.errors)} failed, coverage ${share(window.coverage, 1)}`;
-
-/** A window without requests lists today's targets. Before the job's last change, they are kept only if
- * the requests before it had them.
- * @type {(windows: LatencyWindow[], events: ClusterEvent[]) => LatencyWindow[]} */
-function withOwnTargets(windows, events) {
-  const changes = events.filter(({ kind }) => kind === "submitted").map(({ time }) => time);
-  const changedAt = changes.length > 0 ? Math.max(...changes) : Infinity;
-  /** @type {LatencyWindow["targets"]} */
-  let known = [];
-  return windows.map((window) => {
-    if (window.count > 0 || window.start >= changedAt) known = window.targets;
-    const targets = window.targets.filter((target) =>
-      known.some((it) => it.quantile === target.quantile && it.target_ms === target.target_ms),
-    );
-    return { ...window, targets };
-  });
-}
 
 /** @type {(period: Period, share: number) => Element[]} */
 function tailChart({ windows, events, from, to, what }, ofQuantile) {
@@ -52,11 +41,7 @@ function tailChart({ windows, events, from, to, what }, ofQuantile) {
     ...windows.flatMap((window) => window.p50_ms || []),
     ...[...targets].flatMap((target) => [target / 4, target * 1.5]),
   ];
-  const frame = new Frame(
-    timeAxis(from, to),
-    logAxis(Math.min(1, ...values), Math.max(2, ...values), milliseconds),
-    250,
-  );
+  const frame = new Frame(timeAxis(from, to), logAxis(Math.min(1, ...values), Math.max(2, ...values), axisTime), 250);
   const bands = windows.map((window) => {
     const kind = window.bad_seconds > 0 ? "breach" : window.coverage < 1 ? "partial" : "";
     return frame.bar(kind, window, `${moment(window.start)}: ${milliseconds(tailOf(window))}; ${outcomes(window)}`);
@@ -143,21 +128,33 @@ export async function latencySection(job, now, query) {
   const end = Math.max(LONGEST, Math.min(now, Number(query.get("to")) || now));
   const to = Math.ceil(end / step) * step;
   const from = to - Math.ceil(range / step) * step;
-  const what = query.get("source") === "spans" ? "spans" : "requests";
-  /** @type {[{windows: LatencyWindow[]}, ClusterEvent[]]} */
+  const view = Object.keys(VIEWS).find((it) => it === query.get("source")) ?? "requests";
+  const what = view === "callers" ? "routed requests" : view;
+  /** @type {[{windows: LatencyWindow[], provisional?: string}, ClusterEvent[]]} */
   const [latency, events] = await Promise.all([
-    get(["jobs", job.name, "latency"], { from, to: Math.min(to, Math.floor(now)), step, source: what }),
+    get(["jobs", job.name, "latency"], { from, to: Math.min(to, Math.floor(now)), step, source: view, ...PROVISIONAL }),
     eventsOf({ job: job.name }, EVENTS_READ),
   ]);
-  const windows = withOwnTargets(latency.windows, events);
+  const windows = latency.windows;
   const newest = windows.findLast((window) => window.count > 0);
   const quantiles = new Set(windows.flatMap((window) => window.targets.map((target) => target.quantile)));
   const period = { windows, events, from, to, what };
   const sources = new Set(windows.flatMap((window) => window.source ?? []));
   const source = sources.size > 1 ? "mixed" : (newest?.source ?? "spans");
-  const timing = what === "spans" ? "Spans leave out any wait before the handler" : `Requests were ${SOURCES[source]}`;
+  const timing =
+    {
+      spans: "Spans leave out any wait before the handler",
+      callers: "Routers and gateways timed these, with the network and any retries, to the start of the answer",
+    }[view] ?? `Requests were ${SOURCES[source]}`;
   const age =
     newest && end === now ? ` The newest ended ${length(Math.max(0, now - newest.start - newest.seconds))} ago.` : "";
+  const isWhole =
+    windows.every((window) => window.coverage >= 1 || window.start + window.seconds > now - ARRIVING_SECONDS) &&
+    !(end === now && job.unheard);
+  const none =
+    isWhole && !latency.provisional
+      ? `No ${what} arrived.`
+      : `Unknown: no ${what} were counted, but this time was not all measured.`;
   const charts = newest
     ? [
         ...[...(quantiles.size > 0 ? quantiles : [0.99])].flatMap((it) => tailChart(period, it)),
@@ -171,11 +168,10 @@ export async function latencySection(job, now, query) {
       { class: "row spread" },
       choices("range", RANGES, `${range}`),
       controls(range, end, now),
-      choices("source", { requests: "Requests", spans: "Spans" }, what),
+      choices("source", VIEWS, view),
     ),
-    note(
-      `${moment(from)} to ${moment(to)}. ${newest ? `${timing}.${age} Drag across a chart to zoom.` : `No ${what} arrived.`}`,
-    ),
+    note(`${moment(from)} to ${moment(to)}. ${newest ? `${timing}.${age} Drag across a chart to zoom.` : none}`),
+    ...provisionalNote(latency.provisional),
     ...charts,
   );
 }

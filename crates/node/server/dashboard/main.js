@@ -4,11 +4,12 @@ import { changed, here } from "./address.js";
 import { get, NotFound, setToken, Unauthorized } from "./api.js";
 import { html, note, section } from "./dom.js";
 import { eventsPage } from "./events.js";
-import { drawn, failed, rememberServers } from "./freshness.js";
+import { drawn, failed, loading, rememberServers } from "./freshness.js";
 import { hostPage } from "./host.js";
 import { jobPage } from "./job.js";
 import { morph } from "./morph.js";
 import { overviewPage } from "./overview.js";
+import { offerTeams } from "./team.js";
 
 const REFRESH_MS = 3000;
 const TYPING_MS = 150;
@@ -21,8 +22,8 @@ let typing = 0;
 /** @returns {Promise<HTMLElement[]>} */
 async function page() {
   const { pathname, searchParams } = here();
-  // The names of jobs and hosts need no escaping.
-  const [, kind, name] = pathname.match(/^\/(job|host)\/(\w[\w.-]*)\/?$/) ?? [];
+  // Only the slash after a job's team is escaped in a name.
+  const [, kind, name] = pathname.replace(/%2F/i, "/").match(/^\/(job|host)\/((?:\w[\w.-]*\/)?\w[\w.-]*)\/?$/) ?? [];
   if (name) return kind === "job" ? jobPage(name, searchParams) : hostPage(name);
   if (pathname === "/events") return eventsPage(searchParams);
   if (pathname === "/") return overviewPage(searchParams);
@@ -61,11 +62,16 @@ async function draw() {
   if (document.activeElement !== finder) finder.value = searchParams.get("find") ?? "";
   if (pathname !== shownPath) {
     shownPath = pathname;
-    main.replaceChildren();
-    drawn(null);
+    main.replaceChildren(note("Loading…"));
+    loading();
   }
   try {
-    const [parts, cluster] = await Promise.all([page().catch(explainAbsence), get(["cluster"])]);
+    const offer = (/** @type {{teams: {name: string}[]}} */ list) => offerTeams(list.teams, draw);
+    const [parts, cluster] = await Promise.all([
+      page().catch(explainAbsence),
+      get(["cluster"]),
+      get(["teams"]).then(offer),
+    ]);
     if (turn !== latest) return;
     rememberServers(cluster);
     morph(main, parts);
@@ -74,7 +80,8 @@ async function draw() {
     if (turn !== latest) return;
     if (error instanceof Unauthorized) {
       drawn(null);
-      return main.replaceChildren(signIn(error.message));
+      main.replaceChildren(signIn(error.message));
+      return main.querySelector("input")?.focus();
     }
     failed(error instanceof Error ? error.message : `${error}`);
   }
@@ -88,6 +95,12 @@ finder.addEventListener("input", () => {
     if (here().searchParams.has("find")) location.replace(address);
     else location.assign(address);
   }, TYPING_MS);
+});
+main.addEventListener("click", ({ target }) => {
+  // A breach's link leads to the chart, which is further up the same page.
+  if (target instanceof Element && target.closest("[data-label=Began] a")) {
+    main.querySelector("section[data-key=Latency]")?.scrollIntoView();
+  }
 });
 addEventListener("hashchange", draw);
 // A hidden tab's timers are slowed down.

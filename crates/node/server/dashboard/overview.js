@@ -1,7 +1,7 @@
 // The first page: totals, promises worst first, breaches, throttles, the fleet, refusals and other jobs.
 // With `find`, it lists the jobs and hosts that match.
 
-import { all, get, LARGEST_PAGE, NotFound } from "./api.js";
+import { all, get, LARGEST_PAGE, NotFound, PROVISIONAL } from "./api.js";
 import { badge, cautions, html, link, note, section, table, tile } from "./dom.js";
 import { allEvents, breachSection, eventTable } from "./events.js";
 import {
@@ -22,25 +22,27 @@ import { jobState } from "./job.js";
 
 /** @type {(query: URLSearchParams) => Promise<HTMLElement[]>} */
 export async function overviewPage(query) {
-  /** @type {[Fleet, Host[], JobSummary[], {incidents: Incident[]}]} */
-  const [fleet, hosts, jobs, { incidents }] = await Promise.all([
+  /** @type {[Fleet, Host[], JobSummary[], IncidentList]} */
+  const [fleet, hosts, jobs, { incidents, provisional }] = await Promise.all([
     get(["fleet"]),
     all("hosts"),
     all("jobs"),
-    get(["incidents"]),
+    get(["incidents"], PROVISIONAL),
   ]);
   const others = jobs.filter((job) => job.class !== "guaranteed");
   const wanted = query.get("find")?.trim();
   if (wanted) return found(wanted, fleet, jobs, hosts);
   // A silent host comes after those that are known to be over a target.
   const trouble = (/** @type {Host} */ host) => (usageOf(host) ? (host.usage?.worst_tail ?? 0) : 1);
+  const isStuck = (/** @type {JobSummary} */ { state, batch, counts, ready, wanted }) =>
+    batch ? counts.queued > 0 && counts.running === 0 : ready < wanted && !state.startsWith("stop");
   const urgency = (/** @type {JobSummary} */ job) =>
-    Number(job.state === "failed") + 2 * Number(job.throttled !== null);
+    4 * Number(isStuck(job)) + 2 * Number(job.state === "failed") + Number(job.throttled !== null);
   return [
     totals(fleet),
     section("Promises, worst first", promiseTable(fleet.promises, "No job has a promise yet.")),
-    breachSection(incidents),
-    section("Throttled now", throttleTable(fleet.throttled)),
+    breachSection(incidents, provisional),
+    section("Throttled now", ...throttles(fleet)),
     section(
       "Hosts, worst first",
       ...heatMap(hosts, query.get("colour") ?? "tail"),
@@ -87,7 +89,7 @@ async function found(typed, { promises, refusals }, jobs, hosts) {
   const labelled = (/** @type {Host} */ host) => [
     host.name,
     ...Object.entries(host.labels)
-      .filter(([key]) => key !== "host")
+      .filter(([key]) => key !== "host" || wanted.includes("="))
       .map((label) => label.join("=")),
   ];
   return [
@@ -136,16 +138,24 @@ function totals({ promises, harvest, hosts, tasks, committed, budget, leader }) 
     tile(
       "Leftover CPU harvested",
       percent(Math.min(harvest.best_effort_cpu, harvest.leftover_cpu), harvest.leftover_cpu),
-      `${number(harvest.best_effort_cpu)} of ${number(harvest.leftover_cpu)} cores; ${counted(tasks.queued, "task")} queued`,
+      `${number(harvest.best_effort_cpu)} of ${number(harvest.leftover_cpu)} cores${hosts.stale > 0 ? " on the hosts that are heard" : ""}; ${counted(tasks.queued, "task")} queued`,
     ),
     tile(
       "CPU committed",
       percent(committed.cpu, budget.cpu),
       `${counted(tasks.running, "task")} running; ${leader} leads`,
     ),
-    tile("Hosts", number(hosts.total), `${hosts.throttled} throttling, ${hosts.stale} stale, ${hosts.lost} lost`),
+    tile(
+      "Hosts",
+      number(hosts.total),
+      `${hosts.throttled}${hosts.stale > 0 ? " known to be" : ""} throttling, ${hosts.stale} stale, ${hosts.lost} lost`,
+    ),
   );
 }
+
+/** @type {(text: string) => (Node | string)[]} */
+const withHostLinks = (text) =>
+  text.split(/(?<=\btask \d+ on )([\w.-]*\w)/).map((part, at) => (at % 2 === 1 ? link("host", part) : part));
 
 /** @type {(promises: PromiseStatus[], empty: string) => HTMLElement} */
 const promiseTable = (promises, empty) =>
@@ -166,19 +176,28 @@ const promiseTable = (promises, empty) =>
       Late: ({ measured }) => (measured?.late ? share(measured.late, measured.count) : ""),
       Failed: ({ measured }) => (measured?.failed || measured?.unread ? failedShare(measured) : ""),
       Source: ({ measured }) => measured?.source ?? "",
-      Rate: (promise) => `${number(promise.rate)} of ${number(promise.promised_rate)}/s`,
+      Rate: (promise) => `${promise.unheard ? "unknown" : number(promise.rate)} of ${number(promise.promised_rate)}/s`,
       Ready: (promise) => `${promise.ready} of ${promise.wanted}`,
       Evidence: ({ reason, notes }) =>
-        html("span", {}, reason, ...cautions(notes.filter((note) => !reason.includes(note.cause)))),
+        html("span", {}, ...withHostLinks(reason), ...cautions(notes.filter((note) => !reason.includes(note.cause)))),
     },
   );
 
-/** @type {(throttled: Throttled[]) => HTMLElement} */
-const throttleTable = (throttled) =>
+/** @type {(fleet: Fleet) => HTMLElement[]} */
+function throttles({ throttled, hosts }) {
+  if (hosts.stale === 0) return [throttleTable(throttled, "No job is held back.")];
+  const unknown = note(`Unknown on ${counted(hosts.stale, "stale host")}.`);
+  return hosts.stale === hosts.total
+    ? [unknown]
+    : [throttleTable(throttled, "None on the hosts that are heard."), unknown];
+}
+
+/** @type {(throttled: Throttled[], empty: string) => HTMLElement} */
+const throttleTable = (throttled, empty) =>
   table(
     "throttled",
     throttled,
-    { key: (held) => held.job, empty: "No job is held back.", first: 5 },
+    { key: (held) => held.job, empty, first: 5 },
     {
       Job: (held) => link("job", held.job),
       Hosts: (held) => number(held.hosts),

@@ -15,6 +15,7 @@ type Incident = {
   late: number;
   failed: number;
 };
+type IncidentList = { time: number; incidents: Incident[]; provisional?: string };
 type Measured = {
   seconds: number;
   count: number;
@@ -45,6 +46,7 @@ type PromiseStatus = {
   tail_ms: number | null;
   rate: number;
   measured: Measured | null;
+  unheard: boolean;
   notes: Note[];
   promised_rate: number;
   ready: number;
@@ -70,12 +72,13 @@ type Host = {
   labels: Record<string, string>;
   budget: Amount;
   shrunk_to?: Amount;
+  health?: { sick: boolean; reason: string; seconds: number };
   committed: Amount;
   tasks: number;
   measurement_age_ms: number | null;
   throttled: boolean;
   blocked: boolean;
-  usage: { committed_cpu: number; best_effort_cpu: number; worst_tail: number | null } | null;
+  usage: { committed_cpu: number; best_effort_cpu: number; other_cpu: number; worst_tail: number | null } | null;
   missing_controls: string[];
 };
 type HostTask = {
@@ -104,12 +107,14 @@ type JobSummary = {
   ready: number;
   wanted: number;
   throttled: Throttled | null;
+  unheard_tasks: number;
   next_run: number | null;
   state: string;
   counts: { queued: number; running: number; succeeded: number; failed: number };
 };
 type Task = {
   id: number;
+  version: number | null;
   host: string | null;
   state: string;
   ready: boolean;
@@ -122,11 +127,45 @@ type Job = JobSummary & {
   promise: string | null;
   promise_state: string | null;
   measured: Measured | null;
+  unheard: boolean;
+  refusal: ClusterEvent | null;
   notes: Note[];
+  rollout: { version: number; state: string; reason: string | null; canary?: Canary } | null;
   spec: { schedule?: string };
   tasks: Task[];
   next?: string;
 };
+type VersionFigures = { version: number; requests: number; failed: number; late: number; tail: number | null };
+type Canary = {
+  hold_seconds: number | null;
+  held_seconds: number;
+  compared_seconds: number;
+  new: VersionFigures;
+  old: VersionFigures;
+};
+type JobVersion = {
+  version: number;
+  time: number | null;
+  token: string | null;
+  cause: string | null;
+  restores: number | null;
+  changes: string;
+  state: string;
+  reason: string | null;
+  tasks: number;
+  restorable: boolean;
+};
+type Route = {
+  route: string;
+  rate: number;
+  count: number;
+  failed: number;
+  late: number;
+  share_of_misses: number | null;
+  p50_ms: number | null;
+  p99_ms: number | null;
+};
+type RouteList = { seconds: number; replicas: number; asked: number; answered: number; routes: Route[] };
 type Why = { summary: string; findings: { host: string | null; message: string }[]; events: ClusterEvent[] };
 type Logs = { logs: { task: number; text: string; error?: string }[]; more_tasks: boolean };
 

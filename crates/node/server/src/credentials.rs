@@ -4,7 +4,10 @@ use std::{
     fmt::Display,
     fs, io,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use anyhow::Context;
@@ -34,8 +37,8 @@ pub fn hash(bytes: impl AsRef<[u8]>) -> [u8; 32] {
     digest.as_ref().try_into().expect("SHA-256 yields 32 bytes")
 }
 
-/// The name of `token`, if it has at least the role `needed`.
-pub fn authorize(ledger: &Ledger, token: &str, needed: Role, now: UnixMillis) -> ApiResult<String> {
+/// What the ledger holds of `token`, if it has at least the role `needed`.
+pub fn authorize(ledger: &Ledger, token: &str, needed: Role, now: UnixMillis) -> ApiResult<Token> {
     let tokens = &ledger.access().tokens;
     let Some(authority) = &ledger.access().authority else {
         return Err(ApiError::no_quorum("this server has not loaded the cluster's state yet"));
@@ -43,7 +46,7 @@ pub fn authorize(ledger: &Ledger, token: &str, needed: Role, now: UnixMillis) ->
     let rescue = || {
         let expires = Some(rescue::expiry([authority.expose(), ledger.rescue_key()], token)?);
         let (name, role) = ("(rescue)".into(), ledger::Role::Admin);
-        Some(Token { name, role, created: now, expires })
+        Some(Token { name, role, created: now, expires, team: None })
     };
     let Some(held) = tokens.get(&hash(token)).cloned().or_else(rescue) else {
         return Err(unauthenticated("this token is not one of the cluster's, or was revoked"));
@@ -51,12 +54,23 @@ pub fn authorize(ledger: &Ledger, token: &str, needed: Role, now: UnixMillis) ->
     if held.expires.is_some_and(|expires| expires < now) {
         return Err(unauthenticated(format!("the token {} has expired; get a new one", held.name)));
     }
+    if let Some(missing) = ledger.missing_lists().filter(|_| ledger.is_suspended(&hash(token))) {
+        let message = format!(
+            "the cluster was restored, and the token {} is suspended, since {missing}. Bring the relays \
+             back; or take the token in the restored server's admin.token, revoke what was revoked \
+             after the backup, and run `tailbound token resume`",
+            held.name
+        );
+        return Err(
+            ApiError::new(StatusCode::UNAUTHORIZED, "token_suspended", message).at("Authorization")
+        );
+    }
     let role = api_role(held.role);
     if role < needed {
         let message = format!("the token {} has the role {role}; this needs {needed}", held.name);
-        return Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", message).at("Authorization"));
+        return Err(ApiError::forbidden(message));
     }
-    Ok(held.name)
+    Ok(held)
 }
 
 /// A missing or wrong token.
@@ -88,6 +102,7 @@ pub fn ledger_role(role: Role) -> ledger::Role {
 pub struct AuthorityCopy {
     path: PathBuf,
     held: OnceLock<Authority>,
+    given_up: AtomicBool,
 }
 
 impl AuthorityCopy {
@@ -99,7 +114,11 @@ impl AuthorityCopy {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => return Err(error).context(format!("reading {}", path.display())),
         };
-        Ok(Self { path, held: stored.map(OnceLock::from).unwrap_or_default() })
+        Ok(Self {
+            path,
+            held: stored.map(OnceLock::from).unwrap_or_default(),
+            given_up: false.into(),
+        })
     }
 
     /// Holds `pem`, and stores it beside the public `ca.pem` that clients need.
@@ -113,8 +132,16 @@ impl AuthorityCopy {
         Ok(held)
     }
 
-    /// The authority, unless this server has only just joined.
+    /// Signs nothing from now on.
+    pub fn give_up(&self) {
+        self.given_up.store(true, Relaxed);
+    }
+
+    /// The authority, unless this server has only just joined, or was removed.
     pub fn get(&self) -> ApiResult<&Authority> {
+        if self.given_up.load(Relaxed) {
+            return Err(ApiError::no_quorum(tailbound_consensus::Hold::Removed));
+        }
         self.held.get().ok_or_else(|| ApiError::no_quorum("this server is still joining"))
     }
 }

@@ -32,6 +32,9 @@ pub fn router() -> Router {
         "/ui/events.js" "events.js" "text/javascript",
         "/ui/latency.js" "latency.js" "text/javascript",
         "/ui/capacity.js" "capacity.js" "text/javascript",
+        "/ui/routes.js" "routes.js" "text/javascript",
+        "/ui/versions.js" "versions.js" "text/javascript",
+        "/ui/team.js" "team.js" "text/javascript",
         "/ui/host.js" "host.js" "text/javascript",
     ];
     files.into_iter().fold(Router::new(), |router, (path, kind, text)| {

@@ -88,7 +88,7 @@ pub async fn outranked(replica: &Replica) -> u64 {
     while replica.consensus.members().len() == 1 {
         let later = later_epoch(replica).filter(|later| later.began_before(at));
         // A server that has yet to pass its gate may still find the cluster running.
-        if let Some(later) = later.filter(|_| replica.leading_term().is_some()) {
+        if let Some(later) = later.filter(|_| replica.raft_term().is_some()) {
             return later.epoch;
         }
         sleep(Duration::from_millis(100)).await;

@@ -1,10 +1,10 @@
 //! What the ledger says should be in the latency history, so that silence lowers coverage.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tailbound_ledger::{Host, Job, Ledger, Task};
 use tailbound_model::{JobId, WINDOW};
-use tailbound_wire::Phase;
+use tailbound_wire::{Absence, Absences, Phase};
 
 use crate::{replica::Replica, views};
 
@@ -14,13 +14,37 @@ const FIRST_WINDOW_SECONDS: u64 = 2;
 /// Tells the hub every second whose requests to expect, for as long as the server runs.
 pub async fn follow(replica: Arc<Replica>) {
     loop {
-        let ledger = replica.applied();
-        let hosts = ledger.hosts_after("").filter(|host| host.committed != Default::default());
-        let services = views::services(&ledger)
-            .filter_map(|job| Some((job.id, job.name(), job.spec().template.promise.as_ref()?)));
-        replica.hub.expect(hosts.map(|host| (host.name(), measured_jobs(host))), services);
-        tokio::time::sleep(WINDOW).await;
+        let server = replica.clone();
+        if tokio::task::spawn_blocking(move || tell(&server)).await.is_err() {
+            return;
+        }
+        // The middle of each second, so that none is passed over.
+        let since_middle = Duration::from_millis((replica.hub.now().0 + 500) % 1000);
+        tokio::time::sleep(WINDOW - since_middle).await;
     }
+}
+
+fn tell(replica: &Replica) {
+    let ledger = replica.applied();
+    let hosts = ledger.hosts_after("").filter(|host| host.committed != Default::default());
+    let services = views::services(&ledger)
+        .filter_map(|job| Some((job.id, job.name(), job.spec().template.promise.as_ref()?)));
+    replica.hub.expect(hosts.map(|host| (host.name(), measured_jobs(host))), services);
+    replica.hub.expect_since(ledger.hosts_after("").map(|host| {
+        let running = host.tasks.values().filter_map(|it| Some((it.job, since(&ledger, it)?)));
+        (host.name(), running.collect())
+    }));
+    let (absences, promised) = (replica.hub.absences(), views::services(&ledger));
+    let unreached = promised.filter(|job| is_unreached(&ledger, job, &absences));
+    replica.hub.note_unreached(unreached.map(|job| job.id).collect());
+}
+
+/// Whether the job has a promise that has begun, and no replica that is ready on a host that is heard.
+fn is_unreached(ledger: &Ledger, job: &Job, absences: &Absences) -> bool {
+    let is_heard = |host: &Host| matches!(absences.get(host.name()), None | Some(Absence::Over));
+    job.spec().template.promise.is_some()
+        && !job.is_starting()
+        && !ledger.tasks_of(job).any(|(task, host)| task.is_ready(host) && is_heard(host))
 }
 
 fn is_measured(task: &Task) -> bool {
@@ -37,13 +61,20 @@ fn measured_jobs(host: &Host) -> impl Iterator<Item = JobId> {
 
 /// For each measured task of the job, a second from which it has surely run.
 pub fn started(ledger: &Ledger, job: &Job) -> Vec<u64> {
+    ledger.tasks_of(job).filter_map(|(task, _)| since(ledger, task)).collect()
+}
+
+fn since(ledger: &Ledger, task: &Task) -> Option<u64> {
     let stamp = ledger.stamp();
-    let running = ledger.tasks_of(job).filter(|(task, _)| is_measured(task) && !task.is_stopping());
-    let since = |task: &Task| {
-        // An outage makes this one too late, and a leader with a fast clock the other.
-        let by_steady =
-            stamp.wall.0.saturating_sub(stamp.steady.since(task.since).as_millis() as u64);
-        task.since_wall.map_or(by_steady, |wall| wall.0.min(by_steady))
-    };
-    running.map(|(task, _)| since(task) / 1000 + FIRST_WINDOW_SECONDS).collect()
+    // An outage makes this one too late, and a leader with a fast clock the other.
+    let by_steady = stamp.wall.0.saturating_sub(stamp.steady.since(task.since).as_millis() as u64);
+    let since = task.since_wall.map_or(by_steady, |wall| wall.0.min(by_steady));
+    (is_measured(task) && !task.is_stopping()).then_some(since / 1000 + FIRST_WINDOW_SECONDS)
+}
+
+/// The first second that is surely of the job's present version, or 0 if it has had no other.
+pub fn changed(ledger: &Ledger, job: &Job) -> u64 {
+    let stamp = ledger.stamp();
+    let declared = stamp.wall.0.saturating_sub(stamp.steady.since(job.declared).as_millis() as u64);
+    if job.current.version > 1 { declared.div_ceil(1000) } else { 0 }
 }

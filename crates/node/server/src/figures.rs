@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tailbound_api::{Measured, MeasuredTail, Note, Source, Throttled};
-use tailbound_hierarchy::{Excerpt, Recent};
+use tailbound_hierarchy::{Excerpt, Recent, called};
 use tailbound_ledger::{Job, Ledger};
 use tailbound_model::{JobId, Quantile, duration_text, grouped};
 use tailbound_planner::Survey;
@@ -25,12 +25,26 @@ pub fn recent(replica: &Replica) -> Excerpt {
     replica.hub.excerpt(to.saturating_sub(RECENT_SECONDS), to)
 }
 
-/// `None` if the job had no requests.
+/// Whether the job may have had requests lately of which nothing is known.
+pub fn is_unheard(job: &Job, recent: &Excerpt) -> bool {
+    !job.live.is_empty() && job.class().is_committed() && recent.of(job.id).coverage < 1.0
+}
+
+/// `None` if no request of the job was counted.
 pub fn measured(job: &Job, recent: &Excerpt) -> Option<Measured> {
-    let Recent { series, seconds, coverage } = recent.of(job.id);
+    figures(job, recent.of(job.id), None)
+}
+
+/// The same as its callers' routers saw it.
+pub fn as_called(job: &Job, recent: &Excerpt) -> Option<Measured> {
+    figures(job, recent.of(called(job.id)), Some(Source::Callers))
+}
+
+fn figures(job: &Job, recent: Recent, source: Option<Source>) -> Option<Measured> {
+    let Recent { series, seconds, coverage } = recent;
     let (requests, promise) = (series.requests(), &job.spec().template.promise);
     let (count, failed) = (requests.count(), requests.errors());
-    let source = Source::of(series.at_port(), count)?;
+    let source = source.unwrap_or(Source::of(series.at_port(), count)?);
     let tail = |quantile: Quantile, target_ms| {
         let measured_ms = millis(requests.quantile(quantile)?);
         Some(MeasuredTail { quantile: quantile.share(), target_ms, measured_ms })
@@ -60,14 +74,19 @@ fn summarise(measured: &Measured) -> String {
         )
     };
     let mut parts: Vec<_> = measured.tails.iter().map(tail).collect();
-    let outcomes = [(late, "late"), (failed, "failed"), (unread, "unread and perhaps failed")];
+    let outcomes =
+        [(late, "late"), (failed, "failed"), (unread, "unread and perhaps late or failed")];
     for (part, what) in outcomes.into_iter().filter(|(part, _)| *part > 0) {
         let percent = 100.0 * part as f64 / count as f64;
         let decimals = (1.0 - percent.log10().floor()).clamp(1.0, 6.0) as usize;
         parts.push(format!("{} {what} ({percent:.decimals$}%)", grouped(part)));
     }
     let rate = grouped(count.div_ceil(seconds));
-    parts.push(format!("{rate} requests per second over the last {seconds} s"));
+    let period = match seconds < RECENT_SECONDS && coverage < 1.0 {
+        true => format!("the {seconds} s that were heard of the last {RECENT_SECONDS}"),
+        false => format!("the last {seconds} s"),
+    };
+    parts.push(format!("{rate} requests per second over {period}"));
     parts.push(source.phrase().into());
     let partial = (coverage < 1.0).then(|| format!(" ({}% coverage)", (coverage * 100.0).floor()));
     parts.join(", ") + &partial.unwrap_or_default()

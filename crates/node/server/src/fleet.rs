@@ -1,7 +1,8 @@
 //! The whole cluster in one summary, for `top`, the dashboard and the metrics.
 
 use rayon::prelude::*;
-use tailbound_api::{Fleet, Harvest, HostCounts, Measured, Note, PromiseStatus};
+use tailbound_api::{Fleet, Harvest, HostCounts, Note, PromiseStatus};
+use tailbound_hierarchy::Excerpt;
 use tailbound_ledger::{EventKind, Job, Standing};
 use tailbound_model::{PromiseState, Resources, Target};
 use tailbound_planner::{Assessment, Survey};
@@ -57,12 +58,7 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
     let share = all_hosts.len().div_ceil(rayon::current_num_threads()).max(1);
     let censuses: Vec<_> = all_hosts.par_chunks(share).map(|hosts| survey.census(hosts)).collect();
     let promises = one_by_one(services).filter_map(|job| {
-        promise(
-            job,
-            survey.assess_from(&censuses, job),
-            figures::measured(job, &recent),
-            hearsay.notes(job),
-        )
+        promise(job, survey.assess_from(&censuses, job), &recent, hearsay.notes(job))
     });
     let mut promises: Vec<_> = promises.collect();
     let severity = |promise: &PromiseStatus| WORST_FIRST.iter().position(|it| *it == promise.state);
@@ -88,10 +84,11 @@ pub fn summarise(replica: &Replica, survey: &Survey) -> Fleet {
 fn promise(
     job: &Job,
     assessment: Assessment,
-    measured: Option<Measured>,
+    recent: &Excerpt,
     notes: Vec<Note>,
 ) -> Option<PromiseStatus> {
     let promise = job.spec().template.promise.as_ref()?;
+    let measured = figures::measured(job, recent);
     let tail_ms = |target: &Target| {
         let mut tails = measured.as_ref()?.tails.iter();
         tails.find(|tail| tail.quantile == target.quantile.share()).map(|tail| tail.measured_ms)
@@ -107,6 +104,7 @@ fn promise(
         target_ms: millis(tightest.latency),
         tail_ms: tail_ms(tightest),
         rate: measured.as_ref().map_or(0.0, |it| it.count as f64 / it.seconds as f64),
+        unheard: measured.is_none() && figures::is_unheard(job, recent),
         measured,
         notes,
         promised_rate: promise.rate,

@@ -11,13 +11,16 @@
 //!
 //! Every replica runs all of these. The lanes, their reconciler and the publisher act only while it leads.
 
+mod callees;
 mod credentials;
 mod dashboard;
 mod epochs;
+mod erasure;
 mod expected;
 mod figures;
 mod fleet;
 mod folder;
+mod formation;
 mod host_usage;
 mod http;
 mod lanes;
@@ -27,6 +30,7 @@ mod options;
 mod publisher;
 mod replica;
 mod rescue;
+mod restore;
 mod revocations;
 mod routes;
 mod seeds;
@@ -41,7 +45,7 @@ use std::{
 };
 
 use anyhow::Context;
-pub use folder::BadBackup;
+pub use restore::BadBackup;
 use startup::Ending;
 use tailbound_transport::daemon;
 
@@ -57,14 +61,16 @@ pub fn run(Command::Server(options): Command) -> anyhow::Result<ExitCode> {
     // The feed works for milliseconds at a stretch, which no request should have to wait out.
     threads::give_way();
     let feed = daemon::runtime("feed")?;
+    // Nor should the relays' links wait for what visits the whole fleet.
+    let fleet = daemon::runtime("fleet")?;
     threads::go_first();
     let api = daemon::runtime("api")?;
-    let result = api.block_on(startup::run(options, feed.handle()));
+    let result = api.block_on(startup::run(options, feed.handle(), fleet.handle()));
     // A thread may be in the middle of a plan, and would panic at its next timer if its runtime had
     // shut down. It holds nothing that is not in the log, so it ends with the process.
-    std::mem::forget((api, feed));
+    std::mem::forget((api, feed, fleet));
     match result? {
-        Ending::Done => Ok(ExitCode::SUCCESS),
+        Ending::Done | Ending::Removed => Ok(ExitCode::SUCCESS),
         Ending::StartAgain | Ending::Outranked(_) => {
             let mut again = process::Command::new(env::current_exe()?);
             Err(again.args(env::args_os().skip(1)).exec()).context("starting again")

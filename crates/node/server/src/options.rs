@@ -2,6 +2,7 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    num::NonZeroU32,
     path::PathBuf,
 };
 
@@ -29,6 +30,13 @@ pub struct Options {
     #[arg(long)]
     pub init_only: bool,
 
+    /// With --init, --init-only, --restore or --recover: how many servers the cluster is meant to
+    /// have. It serves nothing until a majority of them have joined, so no old copy of this disk
+    /// can serve alone. A restore or a recovery otherwise keeps the count that its data has
+    #[arg(long, value_name = "COUNT", requires = "start", conflicts_with = "rescue_token")]
+    #[arg(env = "TAILBOUND_EXPECT_SERVERS")]
+    pub servers: Option<NonZeroU32>,
+
     /// Make the data folder the only member of a cluster that holds this backup, then exit. A folder
     /// that a server has kept aside under raft/ will do too
     #[arg(long, value_name = "FILE")]
@@ -47,6 +55,11 @@ pub struct Options {
     /// Every API token is then void, every other node must enrol again, and hosts restart their tasks
     #[arg(long, requires = "new_epoch", conflicts_with = "stop_old_servers")]
     pub new_authority: bool,
+
+    /// With --restore, in a folder that is not this cluster's: use the backup's certificate authority.
+    /// Give --new-authority instead if its key was stolen, or was replaced after the backup
+    #[arg(long, requires = "restore", conflicts_with_all = ["new_authority", "rehearse"])]
+    pub keep_authority: bool,
 
     /// With --restore or --recover, in a new folder: try the data out under a certificate authority
     /// of its own, so that no node of the running cluster can talk to this server

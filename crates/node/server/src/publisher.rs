@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tailbound_ledger::{Access, Standing};
+use tailbound_ledger::{Access, Ledger, Standing};
 
 use crate::replica::Replica;
 
@@ -11,7 +11,7 @@ use crate::replica::Replica;
 pub async fn run(replica: Arc<Replica>) {
     let (mut applied, mut leader) = (replica.consensus.applied(), replica.consensus.leader());
     let (mut members, mut term, mut unpublished) = (Vec::new(), None, 0);
-    let mut access = Access::default();
+    let (mut access, mut published) = (Access::default(), Ledger::default());
     loop {
         let seats = replica.consensus.members();
         if seats != members {
@@ -31,7 +31,8 @@ pub async fn run(replica: Arc<Replica>) {
         replica.identity.revoke(ledger.access().revoked_since(&access));
         access = ledger.access().clone();
         for host in ledger.assignments_changed_from(unpublished) {
-            if term.is_some() {
+            let amend = |amendment| replica.hub.amend(host.name(), amendment);
+            if term.is_some() && !ledger.amendment(host, &published).is_some_and(amend) {
                 replica.hub.publish(host.name(), ledger.assignment(host));
             }
             match host.standing {
@@ -42,6 +43,7 @@ pub async fn run(replica: Arc<Replica>) {
             tokio::task::consume_budget().await;
         }
         unpublished = ledger.version().index + 1;
+        published = ledger;
         let changed = tokio::select! {
             changed = applied.changed() => changed,
             changed = leader.changed() => changed,

@@ -1,18 +1,22 @@
 //! What a running server's parts share.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    io,
+    sync::atomic::{AtomicU64, Ordering},
+};
 
 use serde::{Deserialize, Serialize};
-use tailbound_consensus::{Consensus, DecodeError, Member, StateMachine};
+use tailbound_consensus::{Consensus, Member, StateMachine};
 use tailbound_hierarchy::Hub;
-use tailbound_ledger::{Entry, Ledger, Outcome, Stored};
+use tailbound_ledger::{Entry, Ledger, Outcome};
+use tailbound_migration::Stored;
+use tailbound_model::cluster_version::LATEST;
 use tailbound_transport::Identity;
-use tokio::sync::Semaphore;
 
 use crate::{
     folder::Folder,
     host_usage::HostUsage,
-    http::{ApiError, ApiResult, Forwarder},
+    http::{ApiError, ApiResult, Capacity, Forwarder},
     lanes::{Admission, Planners},
     measurements::Measurements,
     metrics::Metrics,
@@ -38,16 +42,21 @@ impl StateMachine for Replicated {
         self.0.erased_at()
     }
 
-    fn decode_format_1(state: &[u8]) -> Result<Self, DecodeError> {
-        Stored::decode_format_1(state).map(Self)
+    fn check_version(&self) -> io::Result<()> {
+        match self.0.cluster_version() {
+            ..=LATEST => Ok(()),
+            version => Err(io::Error::other(format!(
+                "the cluster is at version {version}, and this program goes up to {LATEST}; upgrade it"
+            ))),
+        }
     }
 
-    fn apply_format_1(&mut self, index: u64, entry: &[u8]) -> Result<(), DecodeError> {
-        self.0.apply_format_1(index, entry)
+    fn decode_earlier(format: u32, state: &[u8]) -> io::Result<Self> {
+        Stored::decode_earlier(format, state).map(Self).map_err(io::Error::other)
     }
 
-    fn apply_format_2(&mut self, index: u64, entry: &[u8]) -> Result<(), DecodeError> {
-        self.0.apply_format_2(index, entry)
+    fn apply_earlier(&mut self, index: u64, entry: &[u8]) -> io::Result<()> {
+        self.0.apply_earlier(index, entry).map_err(io::Error::other)
     }
 }
 
@@ -64,7 +73,7 @@ pub struct Replica {
     pub host_usage: HostUsage,
     pub metrics: Metrics,
     pub forwarder: Forwarder,
-    pub request_slots: Semaphore,
+    pub capacity: Capacity,
     /// The last term in which this replica, as leader, caught up with all earlier terms.
     pub established_term: AtomicU64,
 }
@@ -80,8 +89,14 @@ impl Replica {
         Ok(self.consensus.read().await.map_err(ApiError::no_quorum)?.state.0.ledger().clone())
     }
 
-    /// The term in which this replica believes that it leads.
+    /// The term in which this replica believes that it leads. While the cluster is forming it has none, so
+    /// it plans and publishes nothing.
     pub fn leading_term(&self) -> Option<u64> {
+        self.raft_term().filter(|_| self.forming(&self.applied()).is_none())
+    }
+
+    /// The term in which this replica believes that it leads the log.
+    pub fn raft_term(&self) -> Option<u64> {
         let leader = self.consensus.leader();
         leader.borrow().as_ref().filter(|leader| leader.is_me).map(|leader| leader.term)
     }

@@ -14,7 +14,7 @@ const PREFIX: &str = "tb_rescue_";
 /// Long enough to make an ordinary token with it.
 const LIFETIME: Duration = Duration::from_secs(15 * 60);
 
-const KEY_FILE: &str = "rescue.key";
+pub const KEY_FILE: &str = "rescue.key";
 
 /// A key that no folder has yet.
 pub fn new_key() -> Secret {

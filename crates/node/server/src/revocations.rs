@@ -1,12 +1,13 @@
 //! Makes revocations outlast a restore from an earlier backup.
 //!
 //! Each server signs a [`Register`] of them, which it and the relays keep on their disks. The leader of
-//! a later epoch commits whatever one of those has and its ledger lacks.
+//! a later epoch commits whatever one of those has and its ledger lacks, and then that the relay which
+//! kept it has been heard.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use tailbound_ledger::{Access, AccessChange, Ledger};
+use tailbound_ledger::{Access, AccessChange, Ledger, RecoveryStep};
 use tailbound_model::{HostName, Version};
 use tailbound_planner::Request;
 use tailbound_transport::{Peer, Register, Role};
@@ -26,7 +27,7 @@ const AT_ONCE: usize = 250;
 pub fn of(node: &Peer) -> AccessChange {
     match node.role {
         Role::Server => AccessChange::RevokeServer(node.path(), rescue::new_key()),
-        Role::Relay | Role::Agent => AccessChange::RevokeNode(node.path()),
+        Role::Relay | Role::Agent | Role::Gateway => AccessChange::RevokeNode(node.path()),
     }
 }
 
@@ -35,6 +36,8 @@ pub async fn record(replica: Arc<Replica>) {
     let mut applied = replica.consensus.applied();
     let (mut access, mut last_token, mut rescue_key) = (Access::default(), None, String::new());
     let (mut sizes, mut hosts) = ((0, 0), Vec::new());
+    // Even an empty one tells a restore that nothing was revoked.
+    let mut has_signed = false;
     loop {
         let ledger = replica.applied();
         // A forgotten host's name may enrol again.
@@ -44,16 +47,17 @@ pub async fn record(replica: Arc<Replica>) {
             std::mem::replace(&mut hosts, listed) == hosts
         };
         let is_same = has_same_hosts
+            && (has_signed || ledger.access().authority.is_none())
             && ledger.access().revoked_since(&access).is_empty()
             && ledger.revoked_tokens().next_back() == last_token
             && ledger.rescue_key() == rescue_key;
         (access, last_token) = (ledger.access().clone(), ledger.revoked_tokens().next_back());
         if !is_same {
-            rescue_key = ledger.rescue_key().into();
+            (rescue_key, has_signed) = (ledger.rescue_key().into(), true);
             let replica = replica.clone();
             if let Ok(Err(error)) = spawn_blocking(move || write_down(&replica, &ledger)).await {
                 tracing::warn!("cannot write down a revocation: {error:#}");
-                (access, rescue_key, sizes, hosts) = Default::default();
+                (access, rescue_key, sizes, hosts, has_signed) = Default::default();
                 sleep(Duration::from_secs(5)).await;
                 continue;
             }
@@ -80,46 +84,64 @@ fn volume_hosts(ledger: &Ledger) -> Vec<HostName> {
     names.filter(|name| !is_barred(name)).cloned().collect()
 }
 
-/// The hosts that had volumes before a restore, that `ledger` lacks, and that nobody has written off since.
-pub fn missing_hosts(ledger: &Ledger, registers: &[Arc<Register>]) -> BTreeSet<HostName> {
-    let earlier = registers.iter().filter(|it| it.version.epoch < ledger.version().epoch);
-    let listed = earlier.flat_map(|it| it.volume_hosts.iter().map(|host| (host, it.version)));
-    let is_missing = |(host, then): &(&HostName, Version)| {
-        ledger.host_named(host.as_str()).is_none()
-            && ledger.access().revocation(host).is_none_or(|it| !it.barred || it.at <= *then)
-    };
-    listed.filter(is_missing).map(|(host, _)| host.clone()).collect()
-}
-
 /// Heeds the registers that relays bring. That of its own epoch may be ahead of a server that is cut off
 /// from its peers. Those of earlier epochs are committed, once this server leads.
 pub async fn bring_back(replica: Arc<Replica>) {
     let (mut done, mut heeded) = (BTreeSet::new(), Version::default());
     loop {
+        let epoch = replica.applied().version().epoch;
+        let mut committed = Vec::new();
         for register in replica.identity.registers() {
-            let epoch = replica.applied().version().epoch;
             if register.version.epoch == epoch && register.version > heeded {
                 replica.identity.revoke(register.nodes.clone());
                 heeded = register.version;
             } else if register.version.epoch < epoch
-                && replica.is_established()
-                && !done.contains(&register.version)
-                && commit(&replica, &register).await.is_ok()
+                && can_commit(&replica)
+                && (done.contains(&register.version) || commit(&replica, &register).await.is_ok())
             {
                 done.insert(register.version);
+                committed.push(register);
+            }
+        }
+        for (relay, summary) in replica.identity.summaries() {
+            if summary.epoch == epoch
+                && can_commit(&replica)
+                && replica.applied().awaits_list_of(relay.as_str())
+                && summary.is_covered_by(&committed)
+            {
+                let step = RecoveryStep::Listed(relay.to_string());
+                let _tried_again = submit(&replica, AccessChange::Recover(step)).await;
             }
         }
         sleep(LOOK_AGAIN).await;
     }
 }
 
+/// The changes that give `ledger` what it lacks of `register`.
+fn news(ledger: &Ledger, register: &Register) -> Vec<AccessChange> {
+    let hosts = ledger.expect_hosts(&register.volume_hosts, register.version);
+    let mut news = ledger.undone(&register.nodes, &register.tokens);
+    news.extend(hosts.map(AccessChange::Recover));
+    news
+}
+
+/// An operator needs a token to bring the other servers back, so this does not wait for them.
+fn can_commit(replica: &Replica) -> bool {
+    replica.is_established()
+        || replica.raft_term().is_some() && replica.forming(&replica.applied()).is_some()
+}
+
+async fn submit(replica: &Replica, change: AccessChange) -> ApiResult<()> {
+    if replica.forming(&replica.applied()).is_some() {
+        return replica.commit_while_forming(change).await;
+    }
+    let deadline = http::deadline(&Default::default());
+    replica.submit(Request::Access(change), None, None, None, deadline).await.map(drop)
+}
+
 async fn commit(replica: &Replica, register: &Register) -> ApiResult<()> {
-    for changes in replica.applied().undone(&register.nodes, &register.tokens).chunks(AT_ONCE) {
-        let deadline = http::deadline(&Default::default());
-        let submit = |change: &AccessChange| {
-            replica.submit(Request::Access(change.clone()), None, None, None, deadline)
-        };
-        try_join_all(changes.iter().map(submit)).await?;
+    for changes in news(&replica.applied(), register).chunks(AT_ONCE) {
+        try_join_all(changes.iter().map(|change| submit(replica, change.clone()))).await?;
     }
     Ok(())
 }
@@ -128,26 +150,9 @@ async fn commit(replica: &Replica, register: &Register) -> ApiResult<()> {
 pub fn restore(ledger: &mut Ledger, registers: &[Arc<Register>]) -> Vec<String> {
     let mut told = Vec::new();
     for register in registers {
-        for change in ledger.undone(&register.nodes, &register.tokens) {
+        for change in news(ledger, register) {
             told.extend(ledger.change_credentials(&change).map(|()| change.told()));
         }
     }
     told
-}
-
-/// Tells whoever restored a backup which credentials it lets in.
-pub fn describe_access(ledger: &Ledger) -> String {
-    let access = ledger.access();
-    let list = |mut names: Vec<&str>| {
-        names.sort_unstable();
-        if names.is_empty() { "none".into() } else { names.join(", ") }
-    };
-    let tokens = list(access.tokens.values().map(|token| token.name.as_str()).collect());
-    let relays = access.enrolled.keys().filter_map(|node| node.strip_prefix("relay/"));
-    format!(
-        "The backup's API tokens: {tokens}. Its relays: {}. Any of these, or of its hosts, that was \
-         revoked since works again, unless it is named above or a relay remembers: see `tailbound \
-         events` once the relays are back, and revoke the rest.",
-        list(relays.collect())
-    )
 }

@@ -1,6 +1,6 @@
 //! Starting a server's parts, and stopping when told to or when one of them fails.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tailbound_archive::Archive;
@@ -11,10 +11,10 @@ use tokio::{runtime::Handle, task::JoinSet, time::sleep};
 
 use crate::{
     credentials::AuthorityCopy,
-    epochs, expected,
+    epochs, erasure, expected,
     folder::Folder,
     host_usage,
-    http::{self, Forwarder, MAX_REQUESTS},
+    http::{self, Capacity, Forwarder},
     lanes, measurements,
     options::{Options, Port, Ports},
     publisher,
@@ -28,12 +28,14 @@ pub enum Ending {
     Done,
     /// Its log is not its cluster's. Every part has seen that ledger, so none may go on.
     StartAgain,
+    /// It is no longer a member, and must not keep the cluster's keys.
+    Removed,
     /// Hosts follow this epoch of an earlier restore, so its own must begin again above that.
     Outranked(u64),
 }
 
-/// Does what the command line asks. The hosts' traffic is handled on `feed`.
-pub async fn run(options: Options, feed: &Handle) -> Result<Ending> {
+/// Does what the command line asks. The hosts' traffic is handled on `feed`, and what follows from it on `fleet`.
+pub async fn run(options: Options, feed: &Handle, fleet: &Handle) -> Result<Ending> {
     if options.rescue_token {
         let copy = AuthorityCopy::open(&options.node.data_dir)?;
         let authority = copy.get().ok().context("--data-dir is not the folder of a server")?;
@@ -104,12 +106,40 @@ pub async fn run(options: Options, feed: &Handle) -> Result<Ending> {
         host_usage: Default::default(),
         metrics: Default::default(),
         established_term: Default::default(),
-        request_slots: tokio::sync::Semaphore::new(MAX_REQUESTS),
+        capacity: Capacity::new(http::listen::max_connections()),
     });
-    let result = serve(&replica, &ports, feed, events, submissions).await;
+    serve_to_the_end(&replica, &ports, serve(&replica, &ports, fleet, events, submissions)).await
+}
+
+/// Serves the API while the other `parts` run, and then does what their ending calls for.
+async fn serve_to_the_end(
+    replica: &Arc<Replica>,
+    ports: &Ports,
+    parts: impl Future<Output = Result<Ending>>,
+) -> Result<Ending> {
+    let api = http::listen::bind(ports.api.bind).with_context(|| busy("--api", &ports.api))?;
+    let tls = ports.api_has_tls().then(|| https::server_config(&replica.identity));
+    let router = http::router(routes::table(), replica).merge(crate::dashboard::router());
+    let (mut api, mut stop) =
+        (JoinSet::from_iter([http::listen::serve(api, tls, router)]), pin!(daemon::stop_signal()?));
+    let result = tokio::select! {
+        () = &mut stop => Ok(Ending::Done),
+        ended = api.join_next() => Err(anyhow!("the API stopped: {ended:?}")),
+        result = parts => result,
+    };
+    if !matches!(result, Ok(Ending::Removed)) {
+        api.abort_all();
+    }
     tokio::join!(replica.consensus.shutdown(), replica.hub.flush());
-    if let Ok(Ending::Outranked(epoch)) = result {
-        epochs::begin_after(&replica, epoch)?;
+    match result {
+        Ok(Ending::Outranked(epoch)) => epochs::begin_after(replica, epoch)?,
+        // It stays, to tell the cluster and its operator.
+        Ok(Ending::Removed) => {
+            erasure::erase(replica.folder.dir.path())?;
+            tracing::info!("erased this server's keys and its copy of the cluster's state");
+            stop.await;
+        }
+        _ => {}
     }
     result
 }
@@ -117,42 +147,38 @@ pub async fn run(options: Options, feed: &Handle) -> Result<Ending> {
 async fn serve(
     replica: &Arc<Replica>,
     ports: &Ports,
-    feed: &Handle,
+    fleet: &Handle,
     events: HubEvents,
     submissions: lanes::Submissions,
 ) -> Result<Ending> {
-    let api = http::listen::bind(ports.api.bind).with_context(|| busy("--api", &ports.api))?;
-    let tls = ports.api_has_tls().then(|| https::server_config(&replica.identity));
-    let stop = daemon::stop_signal()?;
-
     let mut parts = JoinSet::new();
-    parts.spawn(http::listen::serve(
-        api,
-        tls,
-        http::router(routes::table(), replica).merge(crate::dashboard::router()),
-    ));
-    parts.spawn_on(measurements::follow(replica.clone(), events.digests), feed);
-    parts.spawn_on(publisher::run(replica.clone()), feed);
-    parts.spawn_on(expected::follow(replica.clone()), feed);
+    parts.spawn_on(measurements::follow(replica.clone(), events.digests, events.calls), fleet);
+    parts.spawn_on(publisher::run(replica.clone()), fleet);
+    parts.spawn_on(crate::callees::publish(replica.clone()), fleet);
+    parts.spawn_on(expected::follow(replica.clone()), fleet);
     parts.spawn(revocations::record(replica.clone()));
     parts.spawn(revocations::bring_back(replica.clone()));
     parts.spawn(replica.identity.keep_registers(&replica.folder.dir));
+    parts.spawn(erasure::confirm(replica.clone()));
     parts.spawn(host_usage::follow(replica.clone()));
     parts.spawn(keep_credentials(replica.clone(), ports.certificate_names()));
     lanes::spawn(&mut parts, replica, submissions, events.requests);
     tracing::info!("{} serves its API at {}", replica.me.name, replica.me.api_address);
 
     tokio::select! {
-        () = stop => Ok(Ending::Done),
-        () = outdated(replica) => Ok(Ending::StartAgain),
+        () = held(replica, Hold::Outdated) => Ok(Ending::StartAgain),
+        () = held(replica, Hold::Removed) => {
+            replica.folder.authority.give_up();
+            Ok(Ending::Removed)
+        }
         epoch = epochs::outranked(replica) => Ok(Ending::Outranked(epoch)),
         // A leader with a dead lane would hold the lead and do nothing with it.
         ended = parts.join_next() => Err(anyhow!("a part of the server stopped: {ended:?}")),
     }
 }
 
-async fn outdated(replica: &Replica) {
-    while replica.consensus.status().hold != Some(Hold::Outdated) {
+async fn held(replica: &Replica, hold: Hold) {
+    while replica.consensus.status().hold.as_ref() != Some(&hold) {
         sleep(Duration::from_millis(100)).await;
     }
 }

@@ -4,9 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tailbound_api as api;
 use tailbound_ledger::{
-    Event, Host, Job, JobState, Ledger, Listed, Placement, Rollout, Standing, Task, TaskCounts,
+    Event, EventKind, Host, Job, JobState, Ledger, Listed, Placement, Reason, Replacement, Stage,
+    Standing, Task, TaskCounts,
 };
-use tailbound_model::{Class, JobId, MAX_MEASUREMENT_AGE, Mono, TaskState};
+use tailbound_model::{Class, JobId, JobKey, MAX_MEASUREMENT_AGE, TaskState};
 use tailbound_planner::{Assessment, Survey};
 use tailbound_wire::{Digest, Phase, Resident, Tail, Throttle};
 
@@ -21,12 +22,40 @@ pub fn services(ledger: &Ledger) -> impl Iterator<Item = &Job> {
     ledger.tended_from(JobId(0)).filter(|job| !job.spec().shape.is_batch())
 }
 
+/// A replica that has a stand-in counts again only once its host has returned and it has its place back.
+fn is_ready(ledger: &Ledger, task: &Task, host: &Host) -> bool {
+    let has_stand_in = |it: &Replacement| (it.reason, it.stage) == (Reason::Silent, Stage::Serving);
+    task.is_ready(host) && !ledger.replacement(task).is_some_and(has_stand_in)
+}
+
+pub fn run(ledger: &Ledger, run: &tailbound_ledger::BatchRun) -> api::Run {
+    let tailbound_ledger::BatchRun { id, version, state, tasks, succeeded, failed, .. } = *run;
+    let reason = run.reason.as_deref().map(Into::into).or_else(|| ledger.explain_wait(run));
+    api::Run {
+        id,
+        version: version.into(),
+        state,
+        tasks,
+        succeeded,
+        failed,
+        reason,
+        overlaps: run.overlaps,
+    }
+}
+
 pub fn earlier_run(run: &tailbound_ledger::PastRun) -> api::EarlierRun {
     let tailbound_ledger::PastRun { from, until, succeeded, failed } = *run;
     api::EarlierRun { from, until, succeeded, failed }
 }
 
 pub fn event(event: Event) -> api::Event {
+    // One team's deploy may evict another's task. The audit log has that token.
+    let is_foreign = |token: &&str| {
+        let is_other = |job: &JobKey| job.team() != JobKey::team_of(token);
+        event.kind == EventKind::Evicted && event.job.as_ref().is_some_and(is_other)
+    };
+    let token = event.by.as_deref().filter(|token| !is_foreign(token));
+    let token = token.and_then(|token| token.rsplit('/').next()).map(Into::into);
     api::Event {
         sequence: event.sequence,
         index: event.index,
@@ -38,7 +67,7 @@ pub fn event(event: Event) -> api::Event {
         cpu: event.amount.map(|amount| amount.cpu.cores()),
         memory: event.amount.map(|amount| amount.memory.0),
         reason: event.reason.as_deref().map(Into::into),
-        token: event.by.as_deref().map(Into::into),
+        token,
     }
 }
 
@@ -58,14 +87,15 @@ pub fn job_summary<'a>(survey: &Survey<'a>, job: &'a Job) -> api::JobSummary {
 
 pub fn assessed_summary(survey: &Survey, job: &Job, assessment: &Assessment) -> api::JobSummary {
     let mut counts = api::TaskCounts {
-        queued: job.queued(),
+        queued: job.unplaced(),
         succeeded: job.succeeded,
         failed: job.failed,
         ..Default::default()
     };
-    let mut ready = 0;
+    let (mut ready, mut unheard_tasks) = (0, 0);
     for (task, host) in survey.ledger.tasks_of(job) {
-        ready += u32::from(task.is_ready(host));
+        ready += u32::from(is_ready(survey.ledger, task, host));
+        unheard_tasks += u32::from(fresh_digest(survey, host).is_none());
         counts.placed += u64::from(task.state(host) == TaskState::Placed);
         counts.running += u64::from(task.state(host) == TaskState::Running);
     }
@@ -91,38 +121,20 @@ pub fn assessed_summary(survey: &Survey, job: &Job, assessment: &Assessment) -> 
         wanted: job.current.replicas,
         ready,
         counts,
+        total_tasks: job.spec().shape.is_batch().then(|| job.counted_tasks()),
         throttled: hearsay.and_then(|hearsay| hearsay.throttled(survey.ledger).pop()),
+        unheard_tasks,
         next_run: survey.next_run(job).filter(|_| !job.stopped).map(|at| at.seconds()),
     }
-}
-
-/// While the version that undid a failed one is current, the failure is the news.
-pub fn rollout(job: &Job) -> api::Rollout {
-    let version = job.current.version;
-    let went_back = job.stable.as_ref().is_some_and(|stable| {
-        stable.spec == job.current.spec && stable.revision == job.current.revision
-    });
-    if let Some(failed) = &job.failed_version
-        && (failed.version == version && job.rollout == Rollout::Failed
-            || failed.version + 1 == version && went_back)
-    {
-        let obstacle = job.blocked.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
-        let (version, reason) = (failed.version.into(), Some(failed.reason.clone() + &obstacle));
-        return api::Rollout { version, state: api::RolloutState::Failed, reason };
-    }
-    let state = match job.rollout {
-        Rollout::Rolling | Rollout::RollingBack => api::RolloutState::InProgress,
-        Rollout::Complete => api::RolloutState::Complete,
-        Rollout::Failed => api::RolloutState::Failed,
-    };
-    api::Rollout { version: version.into(), state, reason: job.blocked.clone() }
 }
 
 pub fn task(ledger: &Ledger, job: &Job, listed: Listed) -> api::Task {
     let plain = |index, state| api::Task {
         id: listed.id(),
         index,
+        version: None,
         outdated: false,
+        earlier_run: job.run.first_task.is_some_and(|first| listed.id() < first),
         host: None,
         state,
         ready: false,
@@ -134,7 +146,7 @@ pub fn task(ledger: &Ledger, job: &Job, listed: Listed) -> api::Task {
         restarts: 0,
         reason: None,
     };
-    match listed {
+    match &listed {
         Listed::Queued(task) => plain(task.index, TaskState::Queued),
         Listed::Finished(task) => api::Task {
             host: Some(ledger.host(task.host).name().clone()),
@@ -145,6 +157,7 @@ pub fn task(ledger: &Ledger, job: &Job, listed: Listed) -> api::Task {
             let host = ledger.host(task.host);
             let (address, ports) = endpoint(task, host).map(|at| (at.address, at.ports)).unzip();
             api::Task {
+                version: Some(job.version_of(task).into()),
                 outdated: task.revision != job.current.revision,
                 host: Some(host.name().clone()),
                 ready: task.is_ready(host),
@@ -174,12 +187,11 @@ pub fn address(host: &str, port: u16) -> String {
 
 /// The job's tasks that may get traffic.
 pub fn endpoints<'a>(
-    ledger: &'a Ledger,
-    withdrawn: &'a tailbound_planner::Withdrawals,
+    survey: &Survey<'a>,
+    silences: &tailbound_planner::Silences,
     job: &'a Job,
-) -> impl Iterator<Item = api::Endpoint> + 'a {
-    let ready = ledger.tasks_of(job).filter(|(task, host)| withdrawn.lists(task, host));
-    ready.filter_map(|(task, host)| endpoint(task, host))
+) -> impl Iterator<Item = api::Endpoint> + use<'a> {
+    survey.endpoints(job, silences).into_iter().filter_map(|(task, host)| endpoint(task, host))
 }
 
 /// The host's digest, unless it is too old to be shown as the present.
@@ -223,11 +235,11 @@ pub fn host_tasks(survey: &Survey, host: &Host) -> Vec<api::HostTask> {
 
 pub fn host(survey: &Survey, host: &Host) -> api::Host {
     let digest = survey.digest(host);
-    // A digest that echoes none of this server's beacons is dated at boot, which is no age at all.
-    let age = survey.age(host).filter(|age| *age < survey.now.since(Mono(0)));
+    let age = survey.known_age(host);
     let usage = digest.map(|digest| api::Usage {
         committed_cpu: digest.committed_cpu.cores(),
         best_effort_cpu: digest.best_effort_cpu.cores(),
+        other_cpu: digest.other_cpu.cores(),
         memory: digest.memory_used.0,
         worst_tail: worst_tail(digest),
     });
@@ -252,5 +264,12 @@ pub fn host(survey: &Survey, host: &Host) -> api::Host {
         usage,
         missing_controls: host.hello.missing_controls.clone(),
         drain_blockers: Vec::new(),
+        health: host.health.as_ref().and_then(|it| it.sickness.as_ref()).map(|it| {
+            api::HostHealth {
+                sick: !it.on_probation,
+                reason: it.reason.clone(),
+                seconds: survey.ledger.stamp().steady.since(it.since).as_secs(),
+            }
+        }),
     }
 }

@@ -20,13 +20,13 @@ impl Identity {
     pub fn attest(&self, challenge: u128) -> Result<Vec<u8>> {
         let revoked = of_role(&self.0.revocations.borrow(), Role::Relay);
         let signature = self.sign(&(PURPOSE, challenge, &revoked))?;
-        Ok(postcard::to_stdvec(&Attestation { revoked, signature })?)
+        Ok(tailbound_codec::encode(&Attestation { revoked, signature }))
     }
 
     /// Checks that a server of this cluster gave `answer` to `challenge`, and learns its revocations.
     /// It is an error if any was news, since the relay that brought the answer may be the one.
     pub fn check_attestation(&self, challenge: u128, answer: &[u8]) -> Result<()> {
-        let Attestation { revoked, signature } = postcard::from_bytes(answer)?;
+        let Attestation { revoked, signature } = tailbound_codec::decode(answer)?;
         Verifier::default().check(self, &(PURPOSE, challenge, &revoked), signature)?;
         ensure!(!self.revoke(revoked), "it tells of a revocation that the relay did not");
         Ok(())
@@ -50,8 +50,8 @@ mod tests {
 
         server.revoke([("relay/r".into(), Version { epoch: 0, index: 5 })]);
         let answer = server.attest(7).unwrap();
-        let cut = Attestation { revoked: Vec::new(), ..postcard::from_bytes(&answer).unwrap() };
-        host.check_attestation(7, &postcard::to_stdvec(&cut).unwrap()).unwrap_err();
+        let cut = Attestation { revoked: Vec::new(), ..tailbound_codec::decode(&answer).unwrap() };
+        host.check_attestation(7, &tailbound_codec::encode(&cut)).unwrap_err();
         host.check_attestation(7, &answer).unwrap_err();
         assert!(host.revocations().borrow().contains_key("relay/r"));
         host.check_attestation(7, &answer).unwrap();

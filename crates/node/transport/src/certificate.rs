@@ -88,7 +88,7 @@ pub(crate) fn node_params(
             .chain(addresses.iter().cloned())
             .collect(),
         Role::Relay => vec![NODE_DNS_NAME.into()],
-        Role::Agent => Vec::new(),
+        Role::Agent | Role::Gateway => Vec::new(),
     };
     let mut params = dated_params(now, LIFETIME)?;
     params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
@@ -103,7 +103,7 @@ pub(crate) fn node_params(
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-    if peer.role != Role::Agent {
+    if !peer.role.is_leaf() {
         params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
     }
     Ok(params)

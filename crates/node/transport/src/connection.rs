@@ -24,11 +24,11 @@ use crate::{
     trust::provider,
 };
 
-/// The version of the messages between nodes. Raise it with any change to one of their types.
-pub const WIRE_FORMAT: u32 = 4;
+/// The encoding of the messages between nodes. Their fields are numbered, so adding one does not change it.
+pub const WIRE_FORMAT: u32 = 5;
 
 /// The oldest format that this build still speaks.
-const OLDEST_WIRE_FORMAT: u32 = 4;
+const OLDEST_WIRE_FORMAT: u32 = 5;
 
 /// Long enough for a relay to get through thousands of hosts that arrive together. A caller that
 /// has somewhere else to try sets its own, shorter limit.
@@ -84,6 +84,20 @@ impl Connection {
         (self.sender, self.receiver)
     }
 
+    /// The greeting is encoded by position and never changes, so that any two releases can tell each
+    /// other why they cannot talk.
+    async fn greet(&mut self, message: &impl Serialize) -> io::Result<()> {
+        let encode = |buffer: &mut Vec<u8>| {
+            postcard::to_io(message, buffer).map(drop).map_err(io::Error::other)
+        };
+        self.sender.queue_with(encode)?;
+        self.sender.flush().await
+    }
+
+    async fn greeting<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.receiver.recv_with(|frame| postcard::from_bytes(frame).map_err(io::Error::other)).await
+    }
+
     /// Also tells when the peer was revoked, if `identity` knows that it was.
     fn new(
         stream: TlsStream<TcpStream>,
@@ -123,30 +137,39 @@ pub async fn connect_impatiently(
 ) -> io::Result<Connection> {
     // Boxed, so that the handshake's state does not stay part of the caller's task for good.
     Box::pin(timeout(SETUP_TIMEOUT, async {
-        let socket = tuned(TcpStream::connect(address).await?)?;
+        let socket = TcpStream::connect(address).await?;
         sockopt::set_tcp_user_timeout(&socket, patience.as_millis() as u32)?;
-        let name = NODE_DNS_NAME.try_into().map_err(io::Error::other)?;
-        let stream = connector(identity).connect(name, socket).await?;
-        let (mut connection, revoked) = Connection::new(stream.into(), identity)?;
-        if revoked.is_some() {
-            return Err(denied(advice(&connection.peer)));
-        }
-        check_role(&connection.peer, roles).map_err(denied)?;
-        connection.send(&WIRE_FORMAT).await?;
-        let answer: Result<u32, Refusal> = connection.recv().await?;
-        let answer = answer.map_err(|refusal| match refusal {
-            Refusal::Because(reason) => reason,
-            Refusal::RevokedAt(at) => {
-                identity.revoke([(identity.peer().path(), at)]);
-                advice(identity.peer())
-            }
-        });
-        connection.format = answer
-            .and_then(agree_format)
-            .map_err(|reason| denied(format!("{} refused: {reason}", connection.peer)))?;
-        Ok(connection)
+        handshake(socket, identity, roles).await
     }))
     .await?
+}
+
+/// The rest of [`connect`], for a caller that has connected the socket itself and sets its own time limit.
+pub async fn handshake(
+    socket: TcpStream,
+    identity: &Identity,
+    roles: &[Role],
+) -> io::Result<Connection> {
+    let name = NODE_DNS_NAME.try_into().map_err(io::Error::other)?;
+    let stream = connector(identity).connect(name, tuned(socket)?).await?;
+    let (mut connection, revoked) = Connection::new(stream.into(), identity)?;
+    if revoked.is_some() {
+        return Err(denied(advice(&connection.peer)));
+    }
+    check_role(&connection.peer, roles).map_err(denied)?;
+    connection.greet(&WIRE_FORMAT).await?;
+    let answer: Result<u32, Refusal> = connection.greeting().await?;
+    let answer = answer.map_err(|refusal| match refusal {
+        Refusal::Because(reason) => reason,
+        Refusal::RevokedAt(at) => {
+            identity.revoke([(identity.peer().path(), at)]);
+            advice(identity.peer())
+        }
+    });
+    connection.format = answer
+        .and_then(agree_format)
+        .map_err(|reason| denied(format!("{} refused: {reason}", connection.peer)))?;
+    Ok(connection)
 }
 
 /// The listener's side of [`connect`].
@@ -159,13 +182,13 @@ pub(crate) async fn accept(
     timeout(SETUP_TIMEOUT, async {
         let stream = acceptor.accept(tuned(socket)?).await?;
         let (mut connection, revoked) = Connection::new(stream.into(), identity)?;
-        let offered = connection.recv().await?;
+        let offered = connection.greeting().await?;
         if let Some(at) = revoked {
-            connection.send(&Err::<u32, _>(Refusal::RevokedAt(at))).await?;
+            connection.greet(&Err::<u32, _>(Refusal::RevokedAt(at))).await?;
             return Err(denied(advice(&connection.peer)));
         }
         let answer = check_role(&connection.peer, roles).and_then(|()| agree_format(offered));
-        connection.send(&answer.clone().map_err(Refusal::Because)).await?;
+        connection.greet(&answer.clone().map_err(Refusal::Because)).await?;
         connection.format = answer.map_err(denied)?;
         Ok(connection)
     })

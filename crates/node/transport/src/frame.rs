@@ -1,4 +1,4 @@
-//! Messages on a byte stream: a 32-bit big-endian length, then that many bytes of postcard.
+//! Messages on a byte stream: a 32-bit big-endian length, then that many bytes.
 //!
 //! Buffers grow with the traffic and are given back after it, because a relay holds thousands of
 //! connections that are idle almost all the time.
@@ -31,29 +31,61 @@ fn check_length(length: usize) -> io::Result<usize> {
     Ok(length)
 }
 
+/// Decodes a frame that holds one message and no more.
+pub fn decode_frame<T: DeserializeOwned>(frame: &[u8]) -> tailbound_codec::Result<T> {
+    match tailbound_codec::take(frame)? {
+        (message, []) => Ok(message),
+        _ => Err(tailbound_codec::Error::Malformed("it is longer than its type".into())),
+    }
+}
+
 /// The receiving end of a stream of messages.
 #[derive(Debug)]
 pub struct FrameReader<R> {
     stream: R,
     buffer: BytesMut,
     grown: bool,
+    has_passed_over: bool,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Reads messages from `stream`.
     pub fn new(stream: R) -> Self {
-        Self { stream, buffer: BytesMut::new(), grown: false }
+        Self { stream, buffer: BytesMut::new(), grown: false, has_passed_over: false }
     }
 
     /// The next message. Safe to cancel, as in `select!`. A closed stream is an `UnexpectedEof`
     /// error, and after any error the connection should be dropped.
+    ///
+    /// A message of a kind that only a later release knows is passed over.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        self.recv_by(decode_frame).await
+    }
+
+    /// As [`FrameReader::recv`], for a caller that decodes only some of its frames.
+    pub async fn recv_by<T>(
+        &mut self,
+        decode: impl Fn(&[u8]) -> tailbound_codec::Result<T>,
+    ) -> io::Result<T> {
+        loop {
+            match self.recv_with(|frame| Ok(decode(frame))).await? {
+                Ok(message) => return Ok(message),
+                Err(error @ tailbound_codec::Error::Unknown { .. }) => {
+                    if !mem::replace(&mut self.has_passed_over, true) {
+                        tracing::warn!("ignoring messages that this release cannot read: {error}");
+                    }
+                }
+                Err(error) => return Err(invalid(format!("a message is malformed: {error}"))),
+            }
+        }
+    }
+
+    pub(crate) async fn recv_with<T>(
+        &mut self,
+        decode: impl FnOnce(&[u8]) -> io::Result<T>,
+    ) -> io::Result<T> {
         let end = self.fill().await?;
-        let message = match postcard::take_from_bytes(&self.buffer[HEADER_BYTES..end]) {
-            Ok((message, [])) => Ok(message),
-            Ok(_) => Err(invalid("a message is longer than its type".into())),
-            Err(error) => Err(invalid(format!("a message is malformed: {error}"))),
-        };
+        let message = decode(&self.buffer[HEADER_BYTES..end]);
         self.buffer.advance(end);
         if self.buffer.is_empty() && mem::take(&mut self.grown) {
             self.buffer = BytesMut::new();
@@ -98,11 +130,22 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     /// Adds a message to the next [`FrameWriter::flush`], so that many share one write. On an
     /// error nothing is added.
     pub fn queue<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
+        self.queue_with(|buffer| Ok(tailbound_codec::try_append(message, buffer)?))
+    }
+
+    /// The same for a message that is encoded already.
+    pub fn queue_encoded(&mut self, message: &[u8]) -> io::Result<()> {
+        self.queue_with(|buffer| io::Write::write_all(buffer, message))
+    }
+
+    pub(crate) fn queue_with(
+        &mut self,
+        encode: impl FnOnce(&mut Vec<u8>) -> io::Result<()>,
+    ) -> io::Result<()> {
         let start = self.buffer.len();
         self.buffer.extend([0; HEADER_BYTES]);
-        let length = postcard::to_io(message, &mut self.buffer)
-            .map_err(|error| invalid(format!("a message cannot be encoded: {error}")))
-            .and_then(|buffer| check_length(buffer.len() - start - HEADER_BYTES))
+        let length = encode(&mut self.buffer)
+            .and_then(|()| check_length(self.buffer.len() - start - HEADER_BYTES))
             .inspect_err(|_| self.buffer.truncate(start))?;
         self.buffer[start..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
         Ok(())

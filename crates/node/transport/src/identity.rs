@@ -70,6 +70,7 @@ pub(crate) struct Credentials {
     pub current: ArcSwap<Issued>,
     pub revocations: watch::Sender<Revocations>,
     pub registers: watch::Sender<Registers>,
+    pub summaries: watch::Sender<crate::summary::Summaries>,
 }
 
 pub(crate) struct Issued {
@@ -100,8 +101,16 @@ impl Identity {
         let issued = Issued::new(&key, certificate_pem)?;
         let peer = issued.facts.peer.clone();
         let (current, revocations) = (ArcSwap::from_pointee(issued), watch::Sender::default());
-        let registers = watch::Sender::default();
-        Ok(Self(Arc::new(Credentials { peer, trust, key, current, revocations, registers })))
+        let (registers, summaries) = Default::default();
+        Ok(Self(Arc::new(Credentials {
+            peer,
+            trust,
+            key,
+            current,
+            revocations,
+            registers,
+            summaries,
+        })))
     }
 
     /// The identity stored in `dir`, if its node has enrolled.

@@ -10,6 +10,7 @@ mod authority;
 mod certificate;
 pub mod clock;
 mod connection;
+pub mod crowd;
 pub mod daemon;
 mod data_dir;
 pub mod enrol;
@@ -22,16 +23,22 @@ mod peer;
 mod register;
 pub mod revocation;
 mod signing;
+mod site;
+mod summary;
 pub mod testing;
 mod trust;
 
 pub use authority::Authority;
-pub use connection::{Connection, Receiver, Sender, WIRE_FORMAT, connect, connect_impatiently};
+pub use connection::{
+    Connection, Receiver, Sender, WIRE_FORMAT, connect, connect_impatiently, handshake,
+};
 pub use data_dir::{DataDir, write_private};
-pub use frame::{FrameReader, FrameWriter, MAX_FRAME_BYTES};
+pub use frame::{FrameReader, FrameWriter, MAX_FRAME_BYTES, decode_frame};
 pub use identity::Identity;
 pub use labels::{Labels, parse_label};
 pub use listener::Listener;
 pub use peer::{NodeName, Peer, Role};
 pub use register::{Register, RegisterFeed};
 pub use signing::{Signature, Verifier};
+pub use site::SiteCertificate;
+pub use trust::provider;

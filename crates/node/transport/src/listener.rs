@@ -1,8 +1,9 @@
 //! Accepting connections without letting a slow caller hold up the rest.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tailbound_model::Mono;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
@@ -16,6 +17,9 @@ const BACKLOG: u32 = 8192;
 
 /// Further callers wait in the kernel's backlog, where they cost this process nothing.
 const MAX_HANDSHAKES: usize = 4096;
+
+/// Under a budget, this much of it may be spent at once, and a caller waits this long at most.
+const BUDGET_PERIOD: Duration = Duration::from_secs(1);
 
 /// Gives connections time to close when the process is out of file descriptors.
 const ACCEPT_ERROR_PAUSE: Duration = Duration::from_millis(100);
@@ -32,6 +36,11 @@ pub struct Listener<C = Connection> {
     handshake: Handshake<C>,
     pending: JoinSet<(io::Result<C>, SocketAddr)>,
     next_warning: Mono,
+    /// What each handshake takes from the budget, and until when that is spent.
+    cost: Duration,
+    spent_until: Mono,
+    /// The callers that wait for the budget, oldest first.
+    waiting: VecDeque<(TcpStream, SocketAddr, Mono)>,
 }
 
 impl Listener {
@@ -58,7 +67,16 @@ impl<C: Send + 'static> Listener<C> {
             io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
         })?;
         let address = socket.local_addr()?;
-        Ok(Self { socket, address, handshake, pending: JoinSet::new(), next_warning: Mono(0) })
+        Ok(Self {
+            socket,
+            address,
+            handshake,
+            pending: JoinSet::new(),
+            next_warning: Mono(0),
+            cost: Duration::ZERO,
+            spent_until: Mono(0),
+            waiting: VecDeque::new(),
+        })
     }
 
     /// The address that was bound, with the port filled in if 0 was asked for.
@@ -66,21 +84,26 @@ impl<C: Send + 'static> Listener<C> {
         self.address
     }
 
+    /// Begins no more handshakes than this. The newest callers go first, since they are the likeliest
+    /// to wait for the end. The rest are hung up on, which costs neither side any cryptography.
+    pub fn limit_handshakes(&mut self, per_second: u32) {
+        self.cost = Duration::from_secs(1) / per_second;
+    }
+
     /// The next connection. Callers that fail their handshake are logged and skipped. Safe to
     /// cancel, as in `select!`.
     pub async fn accept(&mut self) -> C {
         loop {
+            self.begin_handshakes();
             tokio::select! {
+                () = tokio::time::sleep(self.cost), if !self.waiting.is_empty() => {}
                 Some(Ok((outcome, from))) = self.pending.join_next() => match outcome {
                     Ok(connection) => return connection,
                     Err(error) => self.warn(&format!("turned away {from}: {error}")),
                 },
-                caller = self.socket.accept(), if self.pending.len() < MAX_HANDSHAKES => {
+                caller = self.socket.accept(), if self.pending.len() + self.waiting.len() < MAX_HANDSHAKES => {
                     match caller {
-                        Ok((socket, from)) => {
-                            let handshake = (self.handshake)(socket);
-                            self.pending.spawn(async move { (handshake.await, from) });
-                        }
+                        Ok((socket, from)) => self.waiting.push_back((socket, from, clock::now())),
                         Err(error) => {
                             self.warn(&format!("cannot accept a connection: {error}"));
                             tokio::time::sleep(ACCEPT_ERROR_PAUSE).await;
@@ -92,12 +115,32 @@ impl<C: Send + 'static> Listener<C> {
         }
     }
 
+    fn begin_handshakes(&mut self) {
+        let now = clock::now();
+        while self.spent_until <= now + BUDGET_PERIOD
+            && let Some((socket, from, _)) = self.waiting.pop_back()
+        {
+            // With no budget it may be HTTP, whose callers can close their half and still read.
+            if self.cost.is_zero() || !has_hung_up(&socket) {
+                self.spent_until = self.spent_until.max(now) + self.cost;
+                let handshake = (self.handshake)(socket);
+                self.pending.spawn(async move { (handshake.await, from) });
+            }
+        }
+        let expired = self.waiting.partition_point(|(.., since)| now.since(*since) > BUDGET_PERIOD);
+        self.waiting.drain(..expired);
+    }
+
     fn warn(&mut self, message: &str) {
         if clock::now() >= self.next_warning {
             self.next_warning = clock::now() + WARNING_INTERVAL;
             tracing::warn!(listener = %self.address, "{message}");
         }
     }
+}
+
+fn has_hung_up(socket: &TcpStream) -> bool {
+    poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -29,6 +29,8 @@ pub enum Role {
     Relay,
     /// A host that runs tasks.
     Agent,
+    /// A proxy for traffic from outside.
+    Gateway,
 }
 
 impl Role {
@@ -38,7 +40,13 @@ impl Role {
             Role::Server => "server",
             Role::Relay => "relay",
             Role::Agent => "agent",
+            Role::Gateway => "gateway",
         }
+    }
+
+    /// Whether it is at the bottom of the hierarchy, where no node connects to it.
+    pub fn is_leaf(self) -> bool {
+        matches!(self, Role::Agent | Role::Gateway)
     }
 }
 
@@ -58,6 +66,14 @@ pub struct Peer {
 }
 
 impl Peer {
+    /// The name under which it speaks to a relay, unless its own is too long or is kept for gateways.
+    pub fn feed_name(&self) -> Option<NodeName> {
+        match self.role {
+            Role::Gateway => self.name.of_gateway().ok(),
+            _ => Some(self.name.clone()).filter(|name| !name.is_gateway()),
+        }
+    }
+
     /// Its role and name as the ledger records them, such as `agent/web-1`.
     pub fn path(&self) -> String {
         format!("{}/{}", self.role, self.name)

@@ -33,6 +33,17 @@ pub struct Register {
     pub volume_hosts: Vec<HostName>,
 }
 
+impl Register {
+    /// Identifies what it lists. Each server signs the same lists at a version of its own.
+    pub(crate) fn fingerprint(&self) -> String {
+        let lists = postcard::to_stdvec(&(&self.nodes, &self.tokens, &self.volume_hosts));
+        hex::encode(ring::digest::digest(
+            &ring::digest::SHA256,
+            &lists.expect("lists can be encoded"),
+        ))
+    }
+}
+
 /// The latest register of each epoch, and how it travels with its signature.
 pub(crate) type Registers = BTreeMap<u64, (Arc<Register>, Vec<u8>)>;
 
@@ -69,15 +80,13 @@ impl Identity {
         let (register, signature): (Register, Signature) = postcard::from_bytes(&signed)?;
         Verifier::default().check(self, &(PURPOSE, &register), signature)?;
         self.add_register(register, signed);
-        Ok(())
+        self.sum_up_registers()
     }
 
     fn add_register(&self, new: Register, signed: Vec<u8>) {
         self.0.registers.send_if_modified(|known| {
             let is_news = known.get(&new.version.epoch).is_none_or(|(old, _)| {
-                old.version < new.version
-                    && (&old.nodes, &old.tokens, &old.volume_hosts)
-                        != (&new.nodes, &new.tokens, &new.volume_hosts)
+                old.version < new.version && old.fingerprint() != new.fingerprint()
             });
             if is_news {
                 known.insert(new.version.epoch, (Arc::new(new), signed));

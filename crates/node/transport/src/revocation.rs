@@ -44,6 +44,12 @@ impl Identity {
         })
     }
 
+    /// Whether this node knows that `node`'s certificates of `generation` are void.
+    pub fn has_revoked(&self, node: &Peer, generation: Version) -> bool {
+        let revoked = self.0.revocations.borrow();
+        !revoked.is_empty() && revoked.get(&node.path()).is_some_and(|at| generation < *at)
+    }
+
     /// Follows what this node knows to be revoked.
     pub fn revocations(&self) -> watch::Receiver<Revocations> {
         self.0.revocations.subscribe()

@@ -16,7 +16,7 @@ use rustls::{
 /// picks even when it is listed last: that makes a handshake several times dearer, and a relay may
 /// face thousands at once.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds without CMake")]
-pub(crate) fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
         Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })

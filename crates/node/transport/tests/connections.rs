@@ -109,3 +109,21 @@ fn a_folder_that_holds_other_things_is_left_alone() {
     assert!(error.contains("has other uses"), "{error}");
     assert_eq!(folder.path().read_dir().unwrap().count(), 1);
 }
+
+#[tokio::test]
+async fn callers_beyond_the_budget_are_hung_up_on_and_those_that_left_take_none_of_it() {
+    let cluster = TestAuthority::default();
+    let (host, relay) = (cluster.identity(Role::Agent, "h1"), cluster.identity(Role::Relay, "r1"));
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &relay, &[Role::Agent]).unwrap();
+    listener.limit_handshakes(4);
+    let address = listener.local_addr();
+    (0..50).for_each(|_| drop(std::net::TcpStream::connect(address).unwrap()));
+    tokio::spawn(async move {
+        loop {
+            listener.accept().await;
+        }
+    });
+    let calls = (0..200).map(|_| connect(address, &host, &[Role::Relay]));
+    let admitted = futures::future::join_all(calls).await.iter().flatten().count();
+    assert!((7..100).contains(&admitted), "{admitted}");
+}

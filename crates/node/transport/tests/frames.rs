@@ -51,3 +51,16 @@ fn an_oversized_message_is_neither_sent_nor_awaited() {
     let error = block_on(FrameReader::new(&[0xff; 4][..]).recv::<u8>()).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::InvalidData);
 }
+
+#[test]
+fn a_message_of_a_later_release_is_passed_over() {
+    #[derive(Debug, PartialEq, serde::Deserialize)]
+    enum Older {
+        Stop(u8),
+    }
+    let mut sent = Vec::new();
+    let mut writer = FrameWriter::new(&mut sent);
+    writer.queue(&Err::<u8, _>("its second variant")).unwrap();
+    block_on(writer.send(&Ok::<u8, ()>(7))).unwrap();
+    assert_eq!(block_on(FrameReader::new(&sent[..]).recv::<Older>()).unwrap(), Older::Stop(7));
+}

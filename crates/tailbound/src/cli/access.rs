@@ -5,7 +5,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use tailbound_client::api::{IssuedToken, NewJoinToken, NewRevocation, NewToken, NodeRole, Role};
 use tailbound_jobfile::parse_duration;
-use tailbound_model::JobName;
+use tailbound_model::{Name, TeamName};
 use tailbound_transport::Labels;
 
 use super::{Reading, Session, Writing};
@@ -30,10 +30,16 @@ pub enum TokenCommand {
     /// Issue a token, and print it. It cannot be shown again
     Create {
         /// Names the token in lists and events
-        name: JobName,
+        name: Name,
         /// What it may do
         #[arg(long)]
         role: TokenRole,
+        /// The one team that it acts for [default: your token's team; else all teams for an admin, and `default` for the others]
+        #[arg(long)]
+        team: Option<TeamName>,
+        /// Let it act for every team, as the cell's monitoring needs
+        #[arg(long, conflicts_with = "team")]
+        all_teams: bool,
         /// How long it works, such as 90d [default: until it is revoked]
         #[arg(long, value_name = "TIME", value_parser = parse_duration)]
         ttl: Option<Duration>,
@@ -45,23 +51,33 @@ pub enum TokenCommand {
     /// Revoke a token
     Revoke {
         /// Its name
-        name: JobName,
+        name: Name,
         #[command(flatten)]
         writing: Writing,
     },
+    /// After a restore, let the backup's tokens work though a relay has not said which were revoked
+    ///
+    /// First check `tailbound token list`, and revoke those that were revoked after the backup.
+    Resume(Writing),
 }
 
 impl TokenCommand {
     pub async fn run(self) -> Outcome {
         match self {
-            Self::Create { name, role, ttl, writing } => {
+            Self::Create { name, role, team, all_teams, ttl, writing } => {
                 let role = match role {
                     TokenRole::Reader => Role::Reader,
                     TokenRole::Deployer => Role::Deployer,
                     TokenRole::Admin => Role::Admin,
                 };
                 let session = writing.connect()?;
-                let token = NewToken { name: name.to_string(), role, ttl_seconds: seconds(ttl) };
+                let token = NewToken {
+                    name: name.to_string(),
+                    role,
+                    ttl_seconds: seconds(ttl),
+                    team,
+                    all_teams,
+                };
                 let issued = session.client.create_token(&token).await?;
                 hand_over(&session, issued, &format!("the {} token {name}", words::name(role)));
             }
@@ -70,9 +86,11 @@ impl TokenCommand {
                 session.show(session.client.tokens().await?, |list| {
                     let rows = list.tokens.into_iter().map(|token| {
                         let expires = token.expires.map_or("never".into(), words::time);
-                        row![token.name, words::name(token.role), expires]
+                        let note = if token.suspended { " (suspended)" } else { "" };
+                        let team = token.team.map_or("(all)".into(), |team| team.to_string());
+                        row![token.name + note, words::name(token.role), expires, team]
                     });
-                    Table::new(&["TOKEN", "ROLE", "EXPIRES"], rows).print();
+                    Table::new(&["TOKEN", "ROLE", "EXPIRES", "TEAM"], rows).print();
                 });
             }
             Self::Revoke { name, writing } => {
@@ -80,6 +98,11 @@ impl TokenCommand {
                 let committed = session.client.revoke_token(name.as_str()).await?;
                 session
                     .confirm(&committed, Text::styled(BOLD, format!("Revoked the token {name}")));
+            }
+            Self::Resume(writing) => {
+                let session = writing.connect()?;
+                let committed = session.client.resume_tokens().await?;
+                session.confirm(&committed, Text::styled(BOLD, "No token is suspended"));
             }
         }
         Ok(())
@@ -91,6 +114,7 @@ enum JoinRole {
     Server,
     Relay,
     Agent,
+    Gateway,
 }
 
 impl From<JoinRole> for NodeRole {
@@ -99,6 +123,7 @@ impl From<JoinRole> for NodeRole {
             JoinRole::Server => Self::Server,
             JoinRole::Relay => Self::Relay,
             JoinRole::Agent => Self::Agent,
+            JoinRole::Gateway => Self::Gateway,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! `capacity`.
 
 use tailbound_client::api::{Capacity, CapacityQuery, ReplicasNeeded};
-use tailbound_model::JobName;
+use tailbound_model::JobRef;
 
 use super::Reading;
 use crate::{
@@ -19,7 +19,7 @@ const TARGET_ROW: usize = 8;
 #[derive(clap::Args)]
 pub struct Options {
     /// The service
-    job: JobName,
+    job: JobRef,
     /// Count the replicas for this many requests a second, such as 12,000 or 12k
     #[arg(long, value_parser = tailbound_jobfile::parse_rate)]
     rate: Option<u64>,
@@ -46,31 +46,34 @@ fn print(capacity: Capacity) {
     };
     let fact = |label: &str, text: String| say(Text::styled(DIM, label).padded(13).then(text));
     say(Text::styled(BOLD, job).then(format!("  {promise}")));
-    let range = match (rate.low, rate.high) {
+    let lost = if serving < replicas { " and one host lost" } else { "" };
+    let with = format!("with {}{lost}", counted(*replicas, "replica"));
+    fact(
+        "Can promise",
+        match proven_rate {
+            Some(rate) => {
+                format!("up to {} requests a second, {with}: it has held there", whole(*rate))
+            }
+            None => "no rate is proven yet: send it traffic, or give it a `load_test`".into(),
+        },
+    );
+    let estimate = match (rate.low, rate.high) {
         (Some(low), Some(high)) => format!("{} to {} requests a second", whole(low), whole(high)),
         (Some(low), None) => format!("{} requests a second, or more", whole(low)),
         (None, Some(high)) => format!("under {} requests a second, if any", whole(high)),
-        (None, None) => {
-            return fact(
-                "Can promise",
-                "unknown: send it traffic, or give it a `load_test`".into(),
-            );
-        }
+        (None, None) => return,
     };
-    let lost = if serving < replicas { " and one host lost" } else { "" };
-    fact("Can promise", format!("{range}, with {}{lost}", counted(*replicas, "replica")));
-    fact(
-        "Proven",
-        proven_rate.map_or("no rate yet".into(), |rate| format!("up to {}", whole(rate))),
-    );
+    fact("Estimate", format!("{estimate}, {with}; not proven"));
     let unknown = "not known yet; more traffic, or a `load_test`, narrows the range";
     fact("Limit", capacity.limit.as_deref().unwrap_or(unknown).into());
     if let Some(ReplicasNeeded { rate, least, enough: Some(enough) }) = capacity.needed {
         let fewer = least.filter(|least| *least < enough).map(|it| format!(", and {it} may do"));
         let count = counted(enough, "replica");
+        let is_proven = enough >= *replicas && proven_rate.is_some_and(|it| it >= rate as f64);
+        let about = if is_proven { "" } else { "an estimated " };
         fact(
             "Replicas",
-            format!("{count} for {} a second{}", grouped(rate), fewer.unwrap_or_default()),
+            format!("{about}{count} for {} a second{}", grouped(rate), fewer.unwrap_or_default()),
         );
     }
     chart(&capacity).into_iter().for_each(say);

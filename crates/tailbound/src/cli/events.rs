@@ -1,7 +1,7 @@
 //! `events`, once or as they happen.
 
 use tailbound_client::api::{Event, EventQuery};
-use tailbound_model::{HostName, JobName, Memory};
+use tailbound_model::{HostName, JobRef, Memory};
 
 use super::{Reading, follow::outlast_outages, moment};
 use crate::{
@@ -16,7 +16,7 @@ const EVENT_WAIT_SECONDS: u64 = 10;
 pub struct Events {
     /// Only this job's events
     #[arg(long)]
-    job: Option<JobName>,
+    job: Option<JobRef>,
     /// Only this host's events
     #[arg(long)]
     host: Option<HostName>,
@@ -38,11 +38,11 @@ pub struct Events {
 
 impl Events {
     pub async fn run(self) -> Outcome {
-        let session = self.reading.connect()?;
+        let mut session = self.reading.connect()?;
         let whole = self.after.is_some() || self.since.is_some() || (session.json && !self.follow);
         let last = self.last.or((!whole).then_some(EVENTS_SHOWN));
         let filter = EventQuery {
-            job: self.job,
+            job: session.select(self.job.as_ref()),
             host: self.host,
             since: self.since,
             ..EventQuery::default()
@@ -51,8 +51,12 @@ impl Events {
             session.client.events(EventQuery { after: self.after, last, ..filter.clone() }).await?;
         if let Some(since) = self.since {
             let oldest = EventQuery { limit: Some(1), ..EventQuery::default() };
+            // A team does not see every event, so only an expired cursor tells that some are gone.
+            let first =
+                session.client.events(EventQuery { after: Some(0), ..oldest.clone() }).await;
+            let some_are_gone = first.is_err_and(|error| error.status() == Some(410));
             let oldest = session.client.events(oldest).await?.events.pop();
-            if let Some(oldest) = oldest.filter(|it| it.sequence > 1 && it.time > since) {
+            if let Some(oldest) = oldest.filter(|it| some_are_gone && it.time > since) {
                 note(format!("Events before {} are no longer kept.", words::time(oldest.time)));
             }
         }

@@ -104,13 +104,13 @@ fn drain_step(host: Host) -> Step {
 pub async fn list(session: &Session) -> Outcome {
     session.show(session.client.hosts().await?, |HostList { hosts, .. }| match hosts.is_empty() {
         true => say("No hosts. Start one with `tailbound agent`."),
-        false => table(&hosts).print(),
+        false => print_table(&hosts),
     });
     Ok(())
 }
 
 fn print_host(host: Host) {
-    table(std::slice::from_ref(&host)).print();
+    print_table(std::slice::from_ref(&host));
     if host.blocked {
         say(Text::styled(BAD, "Blocked: ")
             .then("it starts no new task; check its disk and its log"));
@@ -123,7 +123,7 @@ fn print_host(host: Host) {
     }
 }
 
-fn table(hosts: &[Host]) -> Table {
+fn print_table(hosts: &[Host]) {
     const HEADINGS: &[&str] = &[
         "HOST",
         "STATE",
@@ -134,7 +134,13 @@ fn table(hosts: &[Host]) -> Table {
         "DATA AGE",
         "LABELS",
     ];
-    Table::new(HEADINGS, hosts.iter().map(host_row))
+    Table::new(HEADINGS, hosts.iter().map(host_row)).print();
+    for (name, health) in hosts.iter().filter_map(|it| Some((&it.name, it.health.as_ref()?))) {
+        let (style, state) = if health.sick { (BAD, "sick") } else { (WARN, "on probation") };
+        let evidence = format!("{} s ago, {}", health.seconds, health.reason);
+        say(Text::styled(style, format!("{name} is {state}. "))
+            .then(format!("As found {evidence}")));
+    }
 }
 
 fn host_row(host: &Host) -> Vec<Text> {
@@ -157,6 +163,11 @@ fn host_row(host: &Host) -> Vec<Text> {
     row![
         &host.name,
         Text::styled(style, words::name(host.state))
+            .then(match &host.health {
+                Some(health) if health.sick => Text::styled(BAD, ", sick"),
+                Some(_) => Text::styled(WARN, ", on probation"),
+                None => Text::from(""),
+            })
             .then(Text::styled(BAD, if host.blocked { ", blocked" } else { "" }))
             .then(Text::styled(BAD, if host.shrunk_to.is_some() { ", overbooked" } else { "" })),
         host.tasks,

@@ -7,7 +7,7 @@ use tailbound_client::{
     Client, Error,
     api::{self, LogQuery, TaskLog},
 };
-use tailbound_model::{HostName, JobName, TaskId, TaskState, counted};
+use tailbound_model::{HostName, JobRef, TaskId, TaskState, counted};
 
 use super::{
     Reading,
@@ -28,7 +28,7 @@ const READS_AT_ONCE: usize = 2;
 #[derive(clap::Args)]
 pub struct Logs {
     /// The job
-    job: JobName,
+    job: JobRef,
     /// Only this task, with no prefix on its lines [default: all; with --follow, the newest]
     #[arg(long, value_name = "ID")]
     task: Option<u64>,

@@ -1,44 +1,53 @@
 //! The commands that talk to a cluster.
 
 mod access;
+mod advice;
 mod capacity;
 mod changes;
 mod early_deaths;
 mod events;
+pub mod exec;
 mod follow;
+mod history;
 mod hosts;
 mod logs;
 mod moment;
+mod plan;
 mod report;
+mod routes;
+mod runs;
 mod secrets;
 pub mod servers;
 mod session;
 mod snapshot;
 mod status;
+mod submit;
+mod task_usage;
+mod teams;
 mod top;
+mod usage;
 mod volumes;
 mod wait;
 mod why;
 
-use std::path::PathBuf;
-
 use clap::Subcommand;
 pub use session::Session;
 use session::{Reading, Writing};
-use tailbound_model::{HostName, JobName};
+use submit::Verb;
+use tailbound_model::{HostName, JobRef};
 use wait::Waiting;
 
-use crate::failure::Outcome;
+use crate::{failure::Outcome, job_set::JobSet};
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Submit a job, or a new version of it
+    /// Submit jobs, or new versions of them
     Apply {
-        /// A job file, or - for standard input
-        file: PathBuf,
+        #[command(flatten)]
+        jobs: JobSet,
         /// Ignored, so that kubectl's `apply -f FILE` works
-        #[arg(short = 'f', hide = true)]
-        _file_follows: bool,
+        #[arg(short = 'f', hide = true, action = clap::ArgAction::Count)]
+        _file_follows: u8,
         /// Only if this is the job's present version, as `plan` prints it; 0 if it must be new
         #[arg(long, value_name = "N")]
         if_version: Option<u64>,
@@ -49,8 +58,8 @@ pub enum Command {
     },
     /// Show what `apply` would change, and where the tasks would go
     Plan {
-        /// A job file, or - for standard input
-        file: PathBuf,
+        #[command(flatten)]
+        jobs: JobSet,
         #[command(flatten)]
         reading: Reading,
     },
@@ -59,7 +68,7 @@ pub enum Command {
     /// Explain a job's state, refusals, throttles, moves and resizes
     Why {
         /// The job
-        job: JobName,
+        job: JobRef,
         /// Explain this host alone
         #[arg(long)]
         host: Option<HostName>,
@@ -72,14 +81,21 @@ pub enum Command {
     Logs(logs::Logs),
     /// Print the cluster's history
     Events(events::Events),
-    /// Watch the promises and the fleet, worst first
-    Top(Reading),
+    /// Watch the promises and the fleet, worst first, or the CPU, memory and restarts of a job's tasks
+    Top {
+        /// The job [default: the whole fleet]
+        job: Option<JobRef>,
+        #[command(flatten)]
+        reading: Reading,
+    },
+    /// Show a service's rate, latency and misses by route
+    Routes(routes::Options),
     /// Show whether each promise was kept, and what batch work was finished
     Report(report::Report),
     /// Stop a job
     Stop {
         /// The job
-        job: JobName,
+        job: JobRef,
         #[command(flatten)]
         waiting: Waiting,
         #[command(flatten)]
@@ -88,7 +104,7 @@ pub enum Command {
     /// Change a service's number of replicas
     Scale {
         /// The service
-        job: JobName,
+        job: JobRef,
         /// The new number
         replicas: u32,
         #[command(flatten)]
@@ -99,7 +115,23 @@ pub enum Command {
     /// Replace a service's replicas, as a deploy does
     Restart {
         /// The service
-        job: JobName,
+        job: JobRef,
+        #[command(flatten)]
+        waiting: Waiting,
+        #[command(flatten)]
+        writing: Writing,
+    },
+    /// List a job's versions: who changed what, and how each rollout ended
+    History {
+        /// The job
+        job: JobRef,
+        #[command(flatten)]
+        reading: Reading,
+    },
+    /// Let a service's canary replace the old version
+    Promote {
+        /// The service
+        job: JobRef,
         #[command(flatten)]
         waiting: Waiting,
         #[command(flatten)]
@@ -108,16 +140,19 @@ pub enum Command {
     /// Deploy the last good version before this one again
     Rollback {
         /// The service
-        job: JobName,
+        job: JobRef,
+        /// Return to this version instead. `tailbound history JOB` lists the versions
+        #[arg(long, value_name = "VERSION")]
+        to: Option<u32>,
         #[command(flatten)]
         waiting: Waiting,
         #[command(flatten)]
         writing: Writing,
     },
-    /// Start a new run of a batch job, even if it is unchanged
+    /// Start a new run of batch jobs, even if they are unchanged
     Run {
-        /// A job file, or - for standard input
-        file: PathBuf,
+        #[command(flatten)]
+        jobs: JobSet,
         #[command(flatten)]
         waiting: Waiting,
         #[command(flatten)]
@@ -139,6 +174,9 @@ pub enum Command {
     /// Back the cluster up, or restore it
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// Make, change, list or remove teams
+    #[command(subcommand, alias = "teams")]
+    Team(teams::Command),
     /// Manage API tokens
     #[command(subcommand)]
     Token(access::TokenCommand),
@@ -153,43 +191,44 @@ pub enum Command {
 
 pub async fn run(command: Command) -> Outcome {
     match command {
-        Command::Apply { file, if_version, waiting, writing, .. } => {
-            let spec = crate::files::read_job(&file)?;
-            let session = writing.connect()?;
-            let applied = session.client.apply(&spec, if_version).await?;
-            changes::report(&session, &spec.name, applied, waiting, Some(Default::default())).await
+        Command::Apply { jobs, if_version, waiting, writing, .. } => {
+            submit::run(Verb::Apply { if_version }, jobs, waiting, writing).await
         }
-        Command::Run { file, waiting, writing } => {
-            let spec = crate::files::read_job(&file)?;
-            let session = writing.connect()?;
-            let applied = session.client.run(&spec).await?;
-            changes::report_run(&session, &spec.name, applied, waiting).await
+        Command::Run { jobs, waiting, writing } => {
+            submit::run(Verb::Run, jobs, waiting, writing).await
         }
         Command::Scale { job, replicas, waiting, writing } => {
             let session = writing.connect()?;
             let applied = session.client.scale(job.as_str(), replicas).await?;
-            changes::report(&session, &job, applied, waiting, None).await
+            changes::report(&session, &job, applied, waiting).await
         }
         Command::Restart { job, waiting, writing } => {
             let session = writing.connect()?;
             let applied = session.client.restart(job.as_str()).await?;
-            changes::report(&session, &job, applied, waiting, None).await
+            changes::report(&session, &job, applied, waiting).await
         }
-        Command::Rollback { job, waiting, writing } => {
+        Command::Rollback { job, to, waiting, writing } => {
             let session = writing.connect()?;
-            let applied = session.client.rollback(job.as_str()).await?;
-            changes::report(&session, &job, applied, waiting, None).await
+            let applied = session.client.rollback(job.as_str(), to).await?;
+            changes::report(&session, &job, applied, waiting).await
         }
+        Command::Promote { job, waiting, writing } => {
+            let session = writing.connect()?;
+            let applied = session.client.promote(job.as_str()).await?;
+            changes::report_promotion(&session, &job, applied, waiting).await
+        }
+        Command::History { job, reading } => history::run(&reading.connect()?, &job).await,
         Command::Stop { job, waiting, writing } => {
             changes::stop(&writing.connect()?, &job, waiting).await
         }
-        Command::Plan { file, reading } => changes::plan(&file, reading).await,
+        Command::Plan { jobs, reading } => plan::run(&jobs, reading).await,
         Command::Status(command) => command.run().await,
         Command::Why { job, host, reading } => why::run(&reading.connect()?, &job, host).await,
         Command::Capacity(command) => command.run().await,
         Command::Logs(command) => command.run().await,
         Command::Events(command) => command.run().await,
-        Command::Top(reading) => top::run(&reading.connect()?).await,
+        Command::Top { job, reading } => top::run(&reading.connect()?, job).await,
+        Command::Routes(command) => command.run().await,
         Command::Report(command) => command.run().await,
         Command::Wait(command) => command.run().await,
         Command::Hosts(reading) => hosts::list(&reading.connect()?).await,
@@ -197,6 +236,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Volume(command) => command.run().await,
         Command::Cluster(command) => command.run().await,
         Command::Snapshot(command) => command.run().await,
+        Command::Team(command) => command.run().await,
         Command::Token(command) => command.run().await,
         Command::JoinToken(command) => command.run().await,
         Command::Revoke(command) => command.run().await,

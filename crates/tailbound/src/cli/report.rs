@@ -1,7 +1,9 @@
 //! `report`: was each promise kept, and what did the leftover room yield?
 
-use tailbound_client::api::{BatchReport, Incident, PromiseReport, ReportQuery};
-use tailbound_model::JobName;
+use tailbound_client::api::{
+    BatchReport, CallersReport, Incident, PromiseReport, ReportQuery, TargetReport,
+};
+use tailbound_model::JobRef;
 
 use super::{Reading, moment};
 use crate::{
@@ -21,13 +23,22 @@ const NOTABLY_SHORT: f64 = 0.99;
 #[derive(clap::Args)]
 pub struct Report {
     /// Only this job's promise, with more of its incidents
-    job: Option<JobName>,
+    job: Option<JobRef>,
     /// The period's start: a length of time ago, or a UTC date or time
     #[arg(long, value_name = "WHEN", default_value = "30d", value_parser = moment::parse, allow_hyphen_values = true)]
     since: f64,
     /// Its end [default: now]
     #[arg(long, value_name = "WHEN", value_parser = moment::parse, allow_hyphen_values = true)]
     until: Option<f64>,
+    /// Take figures that may be short or may fall, if the server is still copying its history or cannot write it
+    #[arg(long)]
+    provisional: bool,
+    /// In place of each promise, add up each team's core-hours, GiB-hours and promises kept
+    #[arg(long, value_parser = ["team"], ignore_case = true, conflicts_with = "job")]
+    by: Option<String>,
+    /// Print that as CSV
+    #[arg(long, requires = "by", conflicts_with = "json")]
+    csv: bool,
     #[command(flatten)]
     reading: Reading,
 }
@@ -39,10 +50,21 @@ impl Report {
                 "--until is before --since, which is 30d if it is left out",
             ));
         }
-        let session = self.reading.connect()?;
+        let mut session = self.reading.connect()?;
         let shown = if self.job.is_some() { usize::MAX } else { INCIDENTS_SHOWN };
-        let query = ReportQuery { from: Some(self.since), to: self.until, job: self.job.clone() };
+        let query = ReportQuery {
+            from: Some(self.since),
+            to: self.until,
+            job: session.select(self.job.as_ref()),
+            provisional: self.provisional.then_some(true),
+        };
+        if self.by.is_some() {
+            return super::usage::report(&session, query, self.csv).await;
+        }
         session.show(session.client.report(query).await?, |report| {
+            if let Some(reason) = &report.provisional {
+                say(Text::styled(BOLD, format!("These figures are provisional: {reason}.")));
+            }
             if report.from == report.to {
                 return say("Nothing was measured in that period, or it is no longer kept.");
             }
@@ -51,6 +73,7 @@ impl Report {
             let kept = if late { "  (nothing earlier is on record)" } else { "" };
             say(Text::styled(BOLD, period.join(" to ")).then(Text::styled(DIM, kept)));
             print_promises(&report.promises, self.job.as_ref());
+            print_callers(&report.promises);
             print_incidents(&report.promises, shown);
             print_batch(report.batch);
         });
@@ -64,7 +87,7 @@ fn percent(share: f64, decimals: i32) -> String {
     format!("{}%", (share * 100.0 * scale + 1e-6).floor() / scale)
 }
 
-fn print_promises(promises: &[PromiseReport], only: Option<&JobName>) {
+fn print_promises(promises: &[PromiseReport], only: Option<&JobRef>) {
     const HEADINGS: &[&str] = &[
         "JOB",
         "VERDICT",
@@ -74,15 +97,27 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobName>) {
         "GOOD WINDOWS",
         "BUDGET LEFT",
         "INCIDENTS",
+        "UNREACHABLE",
         "COVERAGE",
         "SOURCE",
         "PROMISE",
     ];
     let row = |promise: &PromiseReport| {
         let is_short = promise.coverage < NOTABLY_SHORT;
+        let was_unreachable = promise.unreachable_seconds > 0;
         let verdict = match promise.kept {
+            Some(true) if was_unreachable => Text::styled(WARN, "kept while reachable"),
+            // A dead agent's seconds look like a dead host's, but its tasks may have served.
+            None if was_unreachable && is_short => Text::styled(BAD, "unreachable or unmeasured"),
+            None if was_unreachable => Text::styled(BAD, "unreachable"),
             Some(true) if is_short => Text::styled(WARN, "kept where measured"),
             Some(true) => Text::styled(GOOD, "kept"),
+            Some(false)
+                if promise.targets.iter().all(|it| it.error_budget_left >= 0.0)
+                    && promise.callers.is_some() =>
+            {
+                Text::styled(BAD, "missed for callers")
+            }
             Some(false) => Text::styled(BAD, "missed"),
             // Unknown requests, which may have been late, always lower the coverage.
             None if promise.unread > 0 && promise.coverage >= 1.0 => {
@@ -91,7 +126,7 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobName>) {
             None if is_short || promise.unread > 0 => Text::styled(WARN, "unmeasured"),
             None => Text::styled(DIM, "no requests"),
         };
-        let bound = if promise.unread > 0 { "at most " } else { "" };
+        let bound = if promise.unread > 0 || was_unreachable { "at most " } else { "" };
         let at_most = |share: Option<f64>, decimals| {
             or_blank(share.map(|share| format!("{bound}{}", percent(share, decimals))))
         };
@@ -104,6 +139,7 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobName>) {
             at_most(promise.good_window_share, 2),
             at_most(promise.error_budget_left, 0),
             promise.incident_count,
+            humantime::format_duration(std::time::Duration::from_secs(promise.unreachable_seconds)),
             percent(promise.coverage, 1),
             or_blank(promise.source.map(words::name)),
             &promise.promise,
@@ -122,6 +158,48 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobName>) {
              span, or end TLS in front of it.",
             counted(*unread, "answer")
         ));
+    }
+}
+
+/// The share of calls that were good, and at least how many failed that no target counts. Those lower
+/// the share too.
+fn good_calls(callers: &CallersReport) -> (Option<f64>, u64) {
+    let budget = |target: &TargetReport| target.error_budget_left;
+    let worst = callers.targets.iter().min_by(|a, b| budget(a).total_cmp(&budget(b)));
+    let unjudged =
+        callers.failed.saturating_sub(callers.disputed + worst.map_or(0, |it| it.missed));
+    let good = |it: &TargetReport| {
+        it.requests.saturating_sub(it.missed) as f64 / (it.requests + unjudged) as f64
+    };
+    (worst.map(good), unjudged)
+}
+
+fn print_callers(promises: &[PromiseReport]) {
+    const HEADINGS: &[&str] =
+        &["AS CALLERS SAW IT", "REQUESTS", "GOOD", "FAILED", "DISPUTED", "COVERAGE"];
+    let called = promises.iter().filter_map(|it| Some((&it.job, it.callers.as_ref()?)));
+    let rows = Vec::from_iter(called.clone().map(|(job, callers)| {
+        row![
+            job,
+            grouped(callers.requests),
+            or_blank(good_calls(callers).0.map(|share| percent(share, 3))),
+            grouped(callers.failed),
+            grouped(callers.disputed),
+            percent(callers.coverage, 1),
+        ]
+    }));
+    if !rows.is_empty() {
+        say("");
+        Table::new(HEADINGS, rows).print();
+    }
+    for (job, callers) in called {
+        if let (_, unjudged @ 1..) = good_calls(callers) {
+            say(format!(
+                "The verdict on {job} leaves out {} that no target applies to, such as those before \
+                 it was ready or after its stop.",
+                counted(unjudged, "failed call")
+            ));
+        }
     }
 }
 
@@ -170,4 +248,22 @@ fn print_batch(batch: BatchReport) {
         hours(batch.lost_core_hours),
         counted(batch.lost_attempts, "attempt"),
     ));
+}
+
+#[test]
+fn calls_that_failed_outside_the_promise_are_not_shown_as_good() {
+    let good = |failed, disputed, missed| {
+        let target = TargetReport {
+            quantile: 0.99,
+            target_ms: 25.0,
+            requests: 90,
+            missed,
+            error_budget_left: 1.0,
+            measured_ms: None,
+        };
+        let targets = vec![target];
+        good_calls(&CallersReport { requests: 100, failed, disputed, coverage: 1.0, targets })
+    };
+    assert_eq!(good(10, 0, 0), (Some(0.9), 10));
+    assert_eq!([good(9, 0, 9), good(10, 10, 0)], [(Some(0.9), 0), (Some(1.0), 0)]);
 }

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal, Read};
 
 use tailbound_jobfile::limits::MAX_ENV_BYTES;
-use tailbound_model::{JobName, Secret};
+use tailbound_model::{JobRef, Secret};
 
 use super::{Reading, Writing};
 use crate::{
@@ -15,8 +15,8 @@ use crate::{
 pub enum Command {
     /// Store a secret, read from standard input. A byte-order mark and one final newline are dropped
     Set {
-        /// The name that job files use
-        name: JobName,
+        /// The name that job files use, or TEAM/NAME
+        name: JobRef,
         #[command(flatten)]
         writing: Writing,
     },
@@ -25,7 +25,7 @@ pub enum Command {
     /// Delete a secret
     Delete {
         /// Its name
-        name: JobName,
+        name: JobRef,
         #[command(flatten)]
         writing: Writing,
     },
@@ -43,7 +43,9 @@ impl Command {
             Self::List(reading) => {
                 let session = reading.connect()?;
                 let list = session.client.secrets().await?;
-                session.show(list, |list| list.secrets.into_iter().for_each(|it| say(it.name)));
+                session.show(list, |list| {
+                    list.secrets.into_iter().for_each(|it| say(it.name.to_string()))
+                });
             }
             Self::Delete { name, writing } => {
                 let session = writing.connect()?;

@@ -1,6 +1,6 @@
 //! `cluster`: the servers.
 
-use std::time::Duration;
+use std::{num::NonZeroU32, time::Duration};
 
 use futures::future::join_all;
 use tailbound_client::api::{Cluster, Health, Member};
@@ -28,6 +28,20 @@ pub enum Command {
         #[command(flatten)]
         writing: Writing,
     },
+    /// Say how many servers the cluster is meant to have. It serves only with a majority of them
+    Expect {
+        /// The number of servers
+        count: NonZeroU32,
+        #[command(flatten)]
+        writing: Writing,
+    },
+    /// Say that a removed server's disk is erased or destroyed, if that server could not
+    Erased {
+        /// The server's name
+        server: HostName,
+        #[command(flatten)]
+        writing: Writing,
+    },
 }
 
 impl Command {
@@ -48,6 +62,21 @@ impl Command {
                 let session = writing.connect()?;
                 let committed = session.client.remove_member(server.as_str()).await?;
                 session.confirm(&committed, Text::styled(BOLD, format!("Removed {server}")));
+            }
+            Self::Expect { count, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.expect_servers(count).await?;
+                let done =
+                    format!("The cluster is meant to have {}", counted(count.get(), "server"));
+                session.confirm(&committed, Text::styled(BOLD, done));
+            }
+            Self::Erased { server, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.member_erased(server.as_str()).await?;
+                session.confirm(
+                    &committed,
+                    Text::styled(BOLD, format!("Noted that {server} is erased")),
+                );
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde::Serialize;
 use tailbound_client::{ADDRESS_VARIABLE, Client, TOKEN_VARIABLE, Target, api::Health};
 use tailbound_devcluster::{Manifest, registry};
-use tailbound_model::Secret;
+use tailbound_model::{JobKey, JobRef, Secret, TeamName};
 
 use crate::{
     failure::{Failure, Outcome},
@@ -45,6 +45,16 @@ impl Reading {
 }
 
 impl Writing {
+    /// The key that was given, or else one that nothing has used.
+    pub fn key_or_new(&self) -> String {
+        self.key.clone().unwrap_or_else(Client::new_key)
+    }
+
+    /// A client whose writes carry `key`, which derives from [`Self::key_or_new`].
+    pub fn keyed(&self, client: &Client, key: String) -> Client {
+        if self.key.is_some() { client.repeating(key) } else { client.with_key(key) }
+    }
+
     pub fn connect(&self) -> Outcome<Session> {
         let mut session = self.reading.connect()?;
         if let Some(key) = &self.key {
@@ -75,6 +85,19 @@ impl Session {
             None => dev_cluster().map(|(target, dir)| (target, Some(dir)))?,
         };
         Ok(Self { client: Client::new(target.clone())?, target, json, dev_dir })
+    }
+
+    /// Makes every later request one about the team of `job`, and gives the job as a query names it.
+    pub fn select(&mut self, job: Option<&JobRef>) -> Option<JobKey> {
+        self.enter(job?.team());
+        job.map(|job| job.key_in(&TeamName::default()))
+    }
+
+    /// Makes every later request one about `team`, if that is given.
+    pub fn enter(&mut self, team: Option<&str>) {
+        if team.is_some() {
+            self.client = self.client.in_team(team);
+        }
     }
 
     /// The cluster, as a phrase.

@@ -1,7 +1,10 @@
 //! `status`.
 
-use tailbound_client::api::{Job, JobList, JobSummary, Measured, RolloutState, Task, Throttled};
-use tailbound_model::{JobName, Memory, PromiseState, TaskState};
+use tailbound_client::api::{
+    CanaryStatus, Event, Job, JobList, JobState, JobSummary, Measured, RolloutState, Task,
+    Throttled, VersionFigures,
+};
+use tailbound_model::{JobRef, Memory, PromiseState, TaskState, TeamName};
 
 use super::Reading;
 use crate::{
@@ -21,10 +24,13 @@ const TASKS_READ: usize = 10_000;
 #[derive(clap::Args)]
 pub struct Status {
     /// The job to show [default: list them all]
-    job: Option<JobName>,
-    /// Show every task, not only 30, and a service's stopped replicas too
+    job: Option<JobRef>,
+    /// Show every task, not only 30, and stopped replicas and earlier runs too
     #[arg(long, requires = "job")]
     all: bool,
+    /// List only this team's jobs
+    #[arg(long, conflicts_with = "job")]
+    team: Option<TeamName>,
     #[command(flatten)]
     reading: Reading,
 }
@@ -32,7 +38,7 @@ pub struct Status {
 impl Status {
     pub async fn run(self) -> Outcome {
         let session = self.reading.connect()?;
-        let client = &session.client;
+        let client = session.client.in_team(self.team.as_ref().map(TeamName::as_str));
         let Some(name) = &self.job else {
             session.show(JobList { jobs: client.jobs().await?, next: None }, print_jobs);
             return Ok(());
@@ -61,6 +67,7 @@ fn tasks_worth_showing(job: &Job) -> usize {
 /// Sorts the tasks in trouble first, and those that have ended last.
 fn interest(task: &Task, batch: bool) -> (u8, u32) {
     let rank = match task.state {
+        _ if task.earlier_run => 5,
         TaskState::Failed if batch => 0,
         TaskState::Placed | TaskState::Running if !(batch || task.ready || task.outdated) => 0,
         TaskState::Placed | TaskState::Running => 1,
@@ -73,7 +80,7 @@ fn interest(task: &Task, batch: bool) -> (u8, u32) {
 
 /// "2 of 3 ready", or "10 of 12 succeeded, 2 running".
 pub fn progress(job: &JobSummary) -> String {
-    let (counts, wanted) = (job.counts, grouped(job.wanted.into()));
+    let (counts, wanted) = (job.counts, grouped(job.total_tasks.unwrap_or(job.wanted.into())));
     let (done, rest) = match job.batch {
         true => (
             format!("{} of {wanted} succeeded", grouped(counts.succeeded)),
@@ -124,6 +131,17 @@ fn print_job(job: &Job, tasks_shown: usize) {
     if let Some(promise) = standing(summary) {
         fact("Promise", promise);
     }
+    if let Some(Event { time, reason: Some(reason), .. }) = &job.refusal {
+        let what = format!("its latest change, at {}", words::time(*time));
+        fact("Refused", Text::styled(BAD, what).then(format!(": {reason}")));
+    }
+    if summary.unheard_tasks > 0 {
+        let tasks = counted(summary.unheard_tasks, "task");
+        fact(
+            "Unheard",
+            Text::styled(WARN, format!("the hosts of {tasks}, whose state may have changed")),
+        );
+    }
     measurements(job).into_iter().for_each(|(label, text)| fact(label, text));
     if let Some(held) = &summary.throttled {
         fact("Throttled", Text::styled(WARN, throttling(held)));
@@ -140,9 +158,13 @@ fn print_job(job: &Job, tasks_shown: usize) {
         let on = if hosts.is_empty() { String::new() } else { format!(", on {}", hosts.join(" ")) };
         fact("Ended", Text::from(words::time(ended)).then(on).one_line(400));
     }
-    if let Some(rollout) = job.rollout.as_ref().filter(|it| it.state != RolloutState::Complete) {
+    let is_stopped = matches!(summary.state, JobState::Stopping | JobState::Stopped);
+    let is_news =
+        |state| state == RolloutState::Failed || state != RolloutState::Complete && !is_stopped;
+    if let Some(rollout) = job.rollout.as_ref().filter(|it| is_news(it.state)) {
         let (style, state) = match rollout.state {
             RolloutState::Failed => (BAD, "failed"),
+            RolloutState::Paused => (WARN, "is paused"),
             _ => (WARN, "is in progress"),
         };
         let reason = or_blank(rollout.reason.as_ref().map(|reason| format!(": {reason}")));
@@ -150,16 +172,18 @@ fn print_job(job: &Job, tasks_shown: usize) {
             "Rollout",
             Text::styled(style, format!("version {} {state}", rollout.version)).then(reason),
         );
+        rollout
+            .canary
+            .iter()
+            .flat_map(comparison)
+            .for_each(|(label, text)| fact(label, text.into()));
     }
+    super::runs::print(job, tasks_shown == usize::MAX);
     if !job.tasks.is_empty() {
-        const HEADINGS: &[&str] =
-            &["TASK", "INDEX", "HOST", "STATE", "ADDRESS", "CPU", "MEMORY", "RESTARTS", "NOTE"];
         say("");
-        Table::new(
-            HEADINGS,
-            job.tasks.iter().take(tasks_shown).map(|task| task_row(task, summary.batch)),
-        )
-        .print();
+        let failed = job.rollout.as_ref().filter(|it| it.state == RolloutState::Failed);
+        let shown = &job.tasks[..tasks_shown.min(job.tasks.len())];
+        task_table(shown, summary.batch, failed.map(|it| it.version)).print();
     }
     if job.next.is_some() || job.tasks.len() > tasks_shown {
         let only_stopped = job.next.is_none()
@@ -167,6 +191,21 @@ fn print_job(job: &Job, tasks_shown: usize) {
         let rest = if only_stopped { "stopped" } else { "more" };
         say(Text::styled(DIM, format!("There are {rest} tasks; --all shows them.")));
     }
+}
+
+/// The canaries' requests, and the old replicas' in the same seconds.
+fn comparison(canary: &CanaryStatus) -> impl Iterator<Item = (&'static str, String)> {
+    let figures = |it: &VersionFigures| {
+        let (requests, tail) = (counted(it.requests, "request"), it.tail? * 100.0);
+        let (version, failed, late) = (it.version, grouped(it.failed), grouped(it.late));
+        Some(format!(
+            "version {version}: {requests}, {failed} failed, {late} late, tail at {tail:.0}% of its target"
+        ))
+    };
+    let held = canary.hold_seconds.map(|hold| format!("{} of {hold} s", canary.held_seconds));
+    let facts =
+        [("Canary", figures(&canary.new)), ("Baseline", figures(&canary.old)), ("Held", held)];
+    facts.into_iter().filter_map(|(label, text)| Some((label, text?)))
 }
 
 /// Its requests, and what to know about them.
@@ -181,7 +220,11 @@ fn measurements(job: &Job) -> Vec<(&'static str, Text)> {
     let measured = match &job.measured {
         Some(measured) if has_missed(measured) => Some(Text::styled(BAD, &measured.summary)),
         Some(measured) => Some(Text::from(&measured.summary)),
-        None => job.summary.promise_state.map(|_| "no requests in the last 10 s".into()),
+        None if job.summary.promise_state.is_none() => None,
+        None if job.unheard => {
+            Some(Text::styled(WARN, "unknown: the last 10 s were not all measured"))
+        }
+        None => Some("no requests in the last 10 s".into()),
     };
     let reason = job
         .promise_reason
@@ -191,7 +234,7 @@ fn measurements(job: &Job) -> Vec<(&'static str, Text)> {
         job.notes.iter().filter(|note| reason.is_none_or(|reason| !reason.contains(&note.cause)));
     let notes = notes
         .map(|note| ("Note", Text::styled(WARN, &note.cause).then(format!(": {}", note.cure))));
-    let waits: Vec<_> = job.waits_for.iter().map(JobName::as_str).collect();
+    let waits: Vec<_> = job.waits_for.iter().map(|job| job.as_str()).collect();
     let waits = (!waits.is_empty()).then(|| ("Waits for", waits.join(", ").into()));
     let facts =
         [measured.map(|text| ("Measured", text)), reason.map(|text| ("Why", text.into())), waits];
@@ -200,7 +243,7 @@ fn measurements(job: &Job) -> Vec<(&'static str, Text)> {
 
 /// "on 2 hosts, where it uses 1.5 cores, for the sake of checkout".
 pub fn throttling(held: &Throttled) -> String {
-    let services: Vec<_> = held.protects.iter().map(JobName::as_str).collect();
+    let services: Vec<_> = held.protects.iter().map(|job| job.as_str()).collect();
     let sake = or_blank(
         (!services.is_empty()).then(|| format!(", for the sake of {}", services.join(", "))),
     );
@@ -211,7 +254,30 @@ pub fn throttling(held: &Throttled) -> String {
     )
 }
 
-fn task_row(task: &Task, batch: bool) -> Vec<Text> {
+/// Versions are shown only while some task runs another than the job's.
+fn task_table(tasks: &[Task], batch: bool, failed_version: Option<u64>) -> Table {
+    const HEADINGS: &[&str] = &[
+        "TASK", "INDEX", "VERSION", "HOST", "STATE", "ADDRESS", "CPU", "MEMORY", "RESTARTS", "NOTE",
+    ];
+    let is_mixed = tasks.iter().any(|task| task.outdated);
+    let rows = tasks.iter().map(|task| {
+        row![
+            task.id,
+            task.index,
+            or_blank(task.version.filter(|_| is_mixed)),
+            or_blank(task.host.as_ref()),
+            task_state(task, batch, failed_version),
+            or_blank(task.address.as_ref().filter(|_| !batch && task.state == TaskState::Running)),
+            words::cores(task.cpu),
+            Memory(task.memory),
+            or_blank((task.restarts > 0).then_some(task.restarts)),
+            or_blank(task.reason.as_ref()),
+        ]
+    });
+    Table::new(HEADINGS, rows)
+}
+
+fn task_state(task: &Task, batch: bool, failed_version: Option<u64>) -> Text {
     let state = match task.state {
         TaskState::Running if batch => Text::from(task.state),
         TaskState::Running if task.ready => Text::styled(GOOD, "ready"),
@@ -220,15 +286,28 @@ fn task_row(task: &Task, batch: bool) -> Vec<Text> {
         TaskState::Failed | TaskState::Lost => Text::styled(BAD, task.state),
         state => Text::styled(DIM, state),
     };
-    row![
-        task.id,
-        task.index,
-        or_blank(task.host.as_ref()),
-        state.then(Text::styled(DIM, if task.outdated { " (old version)" } else { "" })),
-        or_blank(task.address.as_ref().filter(|_| !batch && task.state == TaskState::Running)),
-        words::cores(task.cpu),
-        Memory(task.memory),
-        or_blank((task.restarts > 0).then_some(task.restarts)),
-        or_blank(task.reason.as_ref()),
-    ]
+    let origin = match task {
+        Task { outdated: true, version: Some(_), .. } if task.version == failed_version => {
+            " (failed version)"
+        }
+        Task { outdated: true, .. } => " (old version)",
+        Task { earlier_run: true, .. } => " (earlier run)",
+        _ => "",
+    };
+    state.then(Text::styled(DIM, origin))
+}
+
+#[test]
+fn a_version_that_is_being_undone_is_not_called_old() {
+    let task = |version: u64| {
+        let task = serde_json::json!({
+            "id": 1, "index": 0, "version": version, "outdated": version != 7, "state": "running",
+            "ready": true, "ports": {}, "cpu": 1, "memory": 1, "restarts": 0,
+        });
+        serde_json::from_value::<Task>(task).unwrap()
+    };
+    let lines = task_table(&[5, 6, 7].map(task), false, Some(6)).lines();
+    for (line, text) in lines.iter().zip(["VERSION", "(old version)", "(failed version)", "7"]) {
+        assert!(format!("{line:?}").contains(text), "{line:?}");
+    }
 }

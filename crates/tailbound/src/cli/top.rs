@@ -1,4 +1,4 @@
-//! `top`: the fleet on one screen.
+//! `top`: the fleet, or one job's tasks, on one screen.
 
 use std::time::Duration;
 
@@ -22,18 +22,36 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const THROTTLES_SHOWN: usize = 3;
 const REFUSALS_SHOWN: usize = 3;
 
+pub async fn run(session: &Session, job: Option<tailbound_model::JobRef>) -> Outcome {
+    match job {
+        Some(job) => {
+            watch(
+                session,
+                async || session.client.job_usage(job.as_str()).await,
+                super::task_usage::screen,
+            )
+            .await
+        }
+        None => watch(session, async || session.client.fleet().await, screen).await,
+    }
+}
+
 /// Prints once if the output is not a terminal.
-pub async fn run(session: &Session) -> Outcome {
-    let fleet = session.client.fleet().await?;
+async fn watch<T: serde::Serialize>(
+    session: &Session,
+    read: impl AsyncFn() -> Result<T, Error>,
+    screen: fn(&T, usize) -> Vec<Text>,
+) -> Outcome {
+    let figures = read().await?;
     let Some(mut live) = Live::open().filter(|_| !session.json) else {
-        session.show(fleet, |fleet| screen(&fleet, usize::MAX).into_iter().for_each(say));
+        session.show(figures, |figures| screen(&figures, usize::MAX).into_iter().for_each(say));
         return Ok(());
     };
-    live.draw(screen(&fleet, Live::size().1));
+    live.draw(screen(&figures, Live::size().1));
     while !terminal::is_closed() {
         tokio::time::sleep(REFRESH_INTERVAL).await;
-        match session.client.fleet().await {
-            Ok(fleet) => live.draw(screen(&fleet, Live::size().1)),
+        match read().await {
+            Ok(figures) => live.draw(screen(&figures, Live::size().1)),
             // Old figures would pass for current ones.
             Err(Error::Unavailable(cause)) => {
                 live.draw(cause.lines().map(|line| Text::styled(BAD, line)).collect());
@@ -52,6 +70,11 @@ fn screen(fleet: &Fleet, rows: usize) -> Vec<Text> {
     lines.extend(fleet.throttled.iter().take(THROTTLES_SHOWN).map(held));
     if let more @ 1.. = fleet.throttled.len().saturating_sub(THROTTLES_SHOWN) {
         lines.push(Text::default().padded(11).then(format!("and {more} more")));
+    }
+    if fleet.hosts.stale > 0 {
+        let hosts = words::counted(fleet.hosts.stale, "stale host");
+        let unknown = Text::styled(WARN, format!("the harvest and throttles of {hosts}"));
+        lines.push(Text::styled(DIM, "Unknown").padded(11).then(unknown));
     }
     let mut refusals: Vec<Text> = fleet
         .refusals
@@ -121,10 +144,13 @@ fn promise_row(promise: &PromiseStatus) -> Vec<Text> {
         or_blank(measured.map(|it| format!("{:.2}%", 100.0 * part(it) as f64 / it.count as f64)))
     };
     let notes = promise.notes.iter().filter(|note| !promise.reason.contains(&note.cause));
+    let rate = if promise.unheard { "?".into() } else { grouped(promise.rate.round() as u64) };
     row![
         &promise.job,
         words::promise_state(promise.state),
-        promise.tail_ms.map_or("no requests".into(), words::millis),
+        promise
+            .tail_ms
+            .map_or(if promise.unheard { "unknown" } else { "no requests" }.into(), words::millis),
         format!("{} < {} ms", words::quantile(promise.quantile), promise.target_ms),
         share(|measured| measured.late),
         match measured {
@@ -132,7 +158,7 @@ fn promise_row(promise: &PromiseStatus) -> Vec<Text> {
             _ => Text::styled(BAD, share(|measured| measured.failed)),
         },
         or_blank(measured.map(|measured| words::name(measured.source))),
-        format!("{} of {}/s", grouped(promise.rate.round() as u64), grouped(promise.promised_rate)),
+        format!("{rate} of {}/s", grouped(promise.promised_rate)),
         format!("{} of {}", promise.ready, promise.wanted),
         notes.fold(promise.reason.clone(), |why, note| format!(
             "{why}; {}: {}",

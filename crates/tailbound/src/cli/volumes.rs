@@ -1,7 +1,7 @@
 //! `volume`.
 
 use tailbound_client::api::{Volume, VolumeList, VolumeMove, VolumeRemoval, VolumeState};
-use tailbound_model::{HostName, JobName};
+use tailbound_model::{HostName, JobRef, counted};
 
 use super::{Reading, Writing};
 use crate::{
@@ -16,7 +16,7 @@ pub enum Command {
     #[command(alias = "ls")]
     List {
         /// The job [default: all]
-        job: Option<JobName>,
+        job: Option<JobRef>,
         #[command(flatten)]
         reading: Reading,
     },
@@ -24,11 +24,11 @@ pub enum Command {
     #[command(alias = "rm", alias = "delete")]
     Remove {
         /// The job
-        job: JobName,
+        job: JobRef,
         /// Only those of this replica, counted from 0
         #[arg(long, value_name = "N")]
         replica: Option<u32>,
-        /// Only spare ones and those of replicas that were scaled away, whether or not the job runs
+        /// Only those that `volume list` marks as unused, and each source once its move is verified. The job may run
         #[arg(long)]
         unused: bool,
         /// Only this spare copy of that replica, as `volume list` numbers it
@@ -37,6 +37,9 @@ pub enum Command {
         /// The host of that copy, which is needed if several have it
         #[arg(long, value_name = "HOST", requires = "copy")]
         host: Option<HostName>,
+        /// List the folders that this names, and delete nothing
+        #[arg(long)]
+        dry_run: bool,
         #[command(flatten)]
         writing: Writing,
     },
@@ -46,7 +49,7 @@ pub enum Command {
     /// running there.
     Abandon {
         /// The job
-        job: JobName,
+        job: JobRef,
         /// The replica, counted from 0
         #[arg(long, value_name = "N")]
         replica: u32,
@@ -55,11 +58,13 @@ pub enum Command {
     },
     /// Run a replica on the host to which you have copied its folder. Tailbound copies nothing
     ///
+    /// Both hosts checksum their folders, and the replica starts only if they are equal.
+    ///
     /// If its present host is silent, first make sure that the machine is off: the replica may still
     /// be running there.
     Move {
         /// The job
-        job: JobName,
+        job: JobRef,
         /// The replica, counted from 0
         #[arg(long, value_name = "N")]
         replica: u32,
@@ -69,15 +74,18 @@ pub enum Command {
         /// Use this spare copy, as `volume list` numbers it, in place of the present one
         #[arg(long, value_name = "NUMBER")]
         copy: Option<u64>,
+        /// Start on the folder as it is, as when the old host is dead. Writes that it lacks are lost
+        #[arg(long)]
+        unverified: bool,
         #[command(flatten)]
         writing: Writing,
     },
     /// After a restore or recovery, let replicas start on their volumes, and new ones be made
     ///
     /// First bring back every host that may have volumes, also those that joined after the backup,
-    /// which the servers cannot know of. Then check `tailbound volume list`.
+    /// and every relay. Then check `tailbound volume list`.
     Resume {
-        /// Go on although a host has not reported, or a spare may be newer than its replica's volumes
+        /// Go on although a host or relay has not reported, or a spare may be newer than its replica's volumes
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -89,13 +97,27 @@ impl Command {
     pub async fn run(self) -> Outcome {
         match self {
             Self::List { job, reading } => {
-                let session = reading.connect()?;
-                let list = session.client.volumes(job.clone()).await?;
+                let mut session = reading.connect()?;
+                let only = session.select(job.as_ref());
+                let list = session.client.volumes(only).await?;
                 session.show(list, |list| print(list, job));
             }
-            Self::Remove { job, replica, unused, copy, host, writing } => {
-                let session = writing.connect()?;
+            Self::Remove { job, replica, unused, copy, host, dry_run, writing } => {
+                let mut session = writing.connect()?;
+                let only = session.select(Some(&job));
                 let removal = VolumeRemoval { replica, unused: unused.then_some(true), copy, host };
+                let mut list = session.client.volumes(only).await?;
+                list.volumes.retain(|volume| is_named(&removal, volume));
+                if dry_run {
+                    session.show(list, |list| {
+                        say(format!(
+                            "This would delete {}.",
+                            counted(list.volumes.len(), "folder")
+                        ));
+                        print_table(&list.volumes);
+                    });
+                    return Ok(());
+                }
                 let committed = session.client.remove_volumes(job.as_str(), &removal).await?;
                 let which = match (copy, unused) {
                     (Some(_), _) => "spare copy",
@@ -107,6 +129,12 @@ impl Command {
                     &committed,
                     Text::styled(BOLD, format!("Removed the {which} of {whose}")),
                 );
+                if !session.json {
+                    print_table(&list.volumes);
+                }
+                if unused && list.volumes.iter().any(|it| it.source) {
+                    session.remark("A source is deleted only once the replica has started on its copy. Keep its host until then.");
+                }
             }
             Self::Abandon { job, replica, writing } => {
                 let session = writing.connect()?;
@@ -114,12 +142,23 @@ impl Command {
                 let done = format!("Replica {replica} of {job} will start with empty volumes");
                 session.confirm(&committed, Text::styled(BOLD, done));
             }
-            Self::Move { job, replica, to, copy, writing } => {
-                let session = writing.connect()?;
+            Self::Move { job, replica, to, copy, unverified, writing } => {
+                let mut session = writing.connect()?;
+                let only = session.select(Some(&job));
                 let done = format!("Replica {replica} of {job} now belongs on {to}");
-                let order = VolumeMove { replica, to, copy };
+                let order =
+                    VolumeMove { replica, to, copy, unverified: unverified.then_some(true) };
                 let committed = session.client.move_volumes(job.as_str(), &order).await?;
                 session.confirm(&committed, Text::styled(BOLD, done));
+                // The order has been carried out, whether or not this read succeeds.
+                let listed = session.client.volumes(only).await.map(|it| it.volumes);
+                let mut listed = listed.into_iter().flatten();
+                if let Some(copy) = listed.find(|it| it.replica == replica && it.arriving) {
+                    session.remark(match copy.unverified {
+                        true => "Nothing is compared: the replica starts on whatever that folder holds.",
+                        false => "The copy is compared with its source when the replica next starts. Leave the source as it is until then.",
+                    });
+                }
             }
             Self::Resume { force, writing } => {
                 let session = writing.connect()?;
@@ -132,7 +171,17 @@ impl Command {
     }
 }
 
-fn print(VolumeList { volumes, awaits_resume, .. }: VolumeList, only: Option<JobName>) {
+fn is_named(removal: &VolumeRemoval, volume: &Volume) -> bool {
+    let is_picked = match removal.copy {
+        Some(copy) => (volume.copy, volume.state) == (copy, VolumeState::Spare),
+        None => volume.unused || removal.unused.is_none(),
+    };
+    is_picked
+        && removal.replica.is_none_or(|replica| replica == volume.replica)
+        && removal.host.as_ref().is_none_or(|host| *host == volume.host)
+}
+
+fn print(VolumeList { volumes, awaits_resume, .. }: VolumeList, only: Option<JobRef>) {
     if awaits_resume {
         say("The cluster was restored, so there may be more. When every host is back, run \
              `tailbound volume resume`.");
@@ -143,12 +192,26 @@ fn print(VolumeList { volumes, awaits_resume, .. }: VolumeList, only: Option<Job
             "No volumes{whose}. A job file asks for one with volumes = [\"data\"]."
         ));
     }
+    print_table(&volumes);
+}
+
+fn print_table(volumes: &[Volume]) {
+    if volumes.is_empty() {
+        return;
+    }
     let rows = volumes.iter().map(|volume: &Volume| {
         let silent = Text::styled(BAD, if volume.reachable { "" } else { " (silent)" });
         let state = match volume.state {
             VolumeState::InUse => "in use".into(),
             state => words::name(state),
         };
+        let notes = [
+            (volume.unused && !volume.source, " (unused)"),
+            (volume.source, " (source of a move)"),
+            (volume.arriving, " (arriving)"),
+            (volume.unverified, " (unverified)"),
+        ];
+        let state = state + &String::from_iter(notes.iter().filter(|it| it.0).map(|it| it.1));
         row![
             &volume.job,
             volume.replica,

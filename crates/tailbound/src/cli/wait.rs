@@ -7,11 +7,11 @@ use std::{
 
 use tailbound_client::{
     Error,
-    api::{Job, JobState, RolloutState, Task},
+    api::{Applied, Job, JobState, RolloutState, Task},
 };
-use tailbound_model::{JobName, TaskState, grouped};
+use tailbound_model::{JobRef, RunState, TaskState, grouped};
 
-use super::{Reading, Session, early_deaths::Lives, status::progress};
+use super::{Reading, Session, early_deaths::Lives, runs, status::progress};
 use crate::{
     failure::{Exit, Failure, Outcome, TIMEOUT},
     terminal::{DIM, GOOD, Text, note},
@@ -47,7 +47,10 @@ impl Waiting {
 #[derive(clap::Args)]
 pub struct Wait {
     /// The job
-    job: JobName,
+    job: JobRef,
+    /// Wait for this run of a batch job alone
+    #[arg(long, value_name = "ID")]
+    run: Option<u32>,
     /// Stop waiting after this long, such as 5m, and exit with 3
     #[arg(long, value_name = "TIME", value_parser = tailbound_jobfile::parse_duration)]
     timeout: Option<Duration>,
@@ -61,7 +64,14 @@ impl Wait {
         let name = self.job.as_str();
         let first = session.client.job_head(name, 1).await?;
         let run = Some(first.earlier_runs.last().map_or(0, |last| last.until));
-        let outcome = within(self.timeout, for_version(&session, &self.job, None, run, None)).await;
+        let outcome = match self.run {
+            Some(id) if first.runs.iter().all(|run| run.id != id) => {
+                let fix = format!("`tailbound status {name} --all` lists its runs");
+                return Err(Failure::bad_input(format!("{name} has no run {id}; {fix}")));
+            }
+            Some(id) => within(self.timeout, for_run(&session, &self.job, id)).await,
+            None => within(self.timeout, for_version(&session, &self.job, None, run, None)).await,
+        };
         if let (true, Ok(job)) = (session.json, session.client.job_head(name, 1).await) {
             session.show(job.summary, drop);
         }
@@ -124,12 +134,43 @@ pub async fn poll(session: &Session, look: impl AsyncFn() -> Result<Step, Error>
     }
 }
 
+/// Waits for whatever a write has begun.
+pub async fn for_applied(
+    session: &Session,
+    job: &JobRef,
+    applied: &Applied,
+    lives: Option<Lives>,
+) -> Outcome {
+    let Applied { index, version, changed, .. } = *applied;
+    match applied.run {
+        Some(id) => for_run(session, job, id).await,
+        None => {
+            for_version(
+                session,
+                job,
+                Some(version),
+                changed.then_some(index),
+                lives.filter(|_| changed),
+            )
+            .await
+        }
+    }
+}
+
+async fn for_run(session: &Session, job: &JobRef, id: u32) -> Outcome {
+    poll(session, async || {
+        let job = session.client.job_head(job.as_str(), TASKS_READ).await?;
+        Ok(runs::judge(&job, id, judge(&job, None)))
+    })
+    .await
+}
+
 /// Without a `version`, waits for whichever is the latest. `run` is a position in the log: the run
 /// that was going on just after it is awaited, even if another follows at once. `lives` is given
 /// if the version may be a program that has never run.
 pub async fn for_version(
     session: &Session,
-    job: &JobName,
+    job: &JobRef,
     version: Option<u64>,
     run: Option<u64>,
     lives: Option<Lives>,
@@ -165,7 +206,7 @@ fn judge_earlier(job: &Job, run: u64) -> Option<Step> {
     Some(if ours.failed == 0 { Step::Done(text) } else { Step::Failed(text) })
 }
 
-pub async fn for_stop(session: &Session, job: &JobName) -> Outcome {
+pub async fn for_stop(session: &Session, job: &JobRef) -> Outcome {
     poll(session, async || match session.client.job_head(job.as_str(), 1).await {
         Ok(Job { summary, .. }) if summary.state == JobState::Stopping => {
             Ok(Step::Going(format!("{} still running", grouped(summary.counts.running))))
@@ -193,6 +234,13 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
     let because = reason.map(|reason| format!(": {reason}")).unwrap_or_default();
     let progress = progress(summary);
 
+    // A run that has no tasks is in none of the job's counts.
+    let has_tasks = summary.counts.queued + summary.counts.placed + summary.counts.running > 0;
+    let last = job.runs.last().filter(|run| !has_tasks && run.version == version);
+    if let Some(run) = last.filter(|run| matches!(run.state, RunState::Waiting | RunState::Skipped))
+    {
+        return runs::judge(job, run.id, Step::Going(progress));
+    }
     match (summary.state, rollout.map(|rollout| rollout.state)) {
         (_, Some(RolloutState::Failed)) => {
             Step::Failed(format!("{name} version {version} was not rolled out{because}"))
@@ -200,7 +248,9 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
         (JobState::Stopped, _)
             if summary.batch
                 && summary.counts.failed == 0
-                && summary.counts.succeeded == u64::from(summary.wanted) =>
+                && runs::have_all_succeeded(job)
+                && summary.counts.succeeded
+                    == summary.total_tasks.unwrap_or(summary.wanted.into()) =>
         {
             Step::Done(format!("{name} has finished: {progress}"))
         }
@@ -215,9 +265,7 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
             Step::Done(format!("{name} waits for its next run{}", last.unwrap_or_default()))
         }
         (JobState::Failed | JobState::Scheduled, _) => {
-            let mut failed = job.tasks.iter().filter(|task| task.state == TaskState::Failed);
-            let cause = failed.find_map(|task| Some((task.index, task.reason.as_ref()?)));
-            let cause = cause.map(|(index, reason)| format!(" (task {index}: {reason})"));
+            let cause = runs::failure(job).map(|cause| format!(" ({cause})"));
             Step::Failed(format!(
                 "{name} has finished: {progress}{}; see `tailbound status {name}`",
                 cause.unwrap_or_default()
@@ -237,7 +285,10 @@ fn judge(job: &Job, awaited: Option<u64>) -> Step {
         (JobState::Pending, _) if reason.is_none() && summary.counts.queued > 0 => {
             Step::Going(format!("{progress}; if this lasts, see `tailbound why {name}`"))
         }
-        _ if job.next.is_none() && job.tasks.iter().filter(is_live).any(|task| task.outdated) => {
+        _ if !summary.batch
+            && job.next.is_none()
+            && job.tasks.iter().filter(is_live).any(|task| task.outdated) =>
+        {
             let ready =
                 |old| job.tasks.iter().filter(|task| task.ready && task.outdated == old).count();
             let (new, old, wanted) = (ready(false), ready(true), summary.wanted);

@@ -1,7 +1,7 @@
 //! `why`.
 
 use tailbound_client::api::{Why, WhyQuery};
-use tailbound_model::{HostName, JobName};
+use tailbound_model::{HostName, JobRef};
 
 use super::{Session, events::event_line};
 use crate::{
@@ -9,7 +9,7 @@ use crate::{
     terminal::{BOLD, DIM, Text, say, words::or_blank},
 };
 
-pub async fn run(session: &Session, job: &JobName, host: Option<HostName>) -> Outcome {
+pub async fn run(session: &Session, job: &JobRef, host: Option<HostName>) -> Outcome {
     session.show(session.client.why(job.as_str(), WhyQuery { host }).await?, print_why);
     Ok(())
 }

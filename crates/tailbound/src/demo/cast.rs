@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
-use tailbound_isolation::CpuSet;
+use tailbound_isolation::{CpuSet, Tap};
 use tailbound_model::{JobSpec, Promise, Quantile, Target};
 
 use crate::terminal::words::{counted, grouped};
@@ -98,8 +98,11 @@ impl Cast {
             "name": SERVICE,
             "command": ["tailbound", "lab", "service", "--bind=127.0.0.1", "--kind=fsync", "--work=20us"],
             "promise": self.promise().to_string(),
+            // Without root, the agent cannot time requests at the port.
+            "measure": if Tap::open(Tap::SMALL).is_ok() { "requests" } else { "spans" },
             "cpu": self.host_cpus.count() as f64 / 2.0,
             "ready": {"http": "/ready"},
+            "require": {"host": HOST},
         }))
     }
 
@@ -112,6 +115,7 @@ impl Cast {
                 "--name", name, "--report", meter,
             ],
             "tasks": 1,
+            "require": {"host": HOST},
             "cpu": 0.1,
             "memory": "256MiB",
         }))
@@ -129,7 +133,7 @@ impl Cast {
     }
 }
 
-fn job(fields: &Value) -> Result<JobSpec> {
+pub fn job(fields: &Value) -> Result<JobSpec> {
     Ok(tailbound_jobfile::parse(fields.to_string())?)
 }
 

@@ -5,6 +5,7 @@
 //! names what they show.
 
 mod cast;
+mod detour;
 mod story;
 mod view;
 
@@ -14,7 +15,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tailbound_client::{Client, api::EventQuery};
+use tailbound_client::{
+    Client,
+    api::{EventQuery, Task},
+};
 use tailbound_devcluster::{Cluster, Config, StopSignals};
 use tailbound_workloads::{Meter, load};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -44,15 +48,23 @@ pub struct Options {
 pub async fn run(options: Options) -> Outcome {
     let mut signals = StopSignals::listen()?;
     let cast = Cast::for_this_machine()?;
-    say(Text::styled(BOLD, "Starting a local cluster: 3 servers, 2 relays and 1 host"));
+    say(Text::styled(BOLD, "Starting a local cluster: 3 servers, 2 relays, 2 hosts and a gateway"));
     let host_cpus = vec![cast.host_cpus.to_string()];
-    let config = Config { hosts: 1, host_cpus, ..Config::new(std::env::current_exe()?) };
+    let config =
+        Config { hosts: 2, gateways: 1, host_cpus, ..Config::new(std::env::current_exe()?) };
     let cluster = tokio::select! {
         started = Cluster::start(config) => started?,
         () = signals.received() => return Ok(()),
     };
+    let both = async {
+        play(cluster.client(), &cast, options.seconds).await?;
+        match cluster.node("gateway-1").http.filter(|_| !terminal::is_closed()) {
+            Some(gateway) => detour::play(cluster.client(), gateway).await,
+            None => Ok(()),
+        }
+    };
     tokio::select! {
-        played = play(cluster.client(), &cast, options.seconds) => played?,
+        played = both => played?,
         () = signals.received() => say("\nInterrupted."),
     }
     cluster.stop()?;
@@ -125,16 +137,22 @@ async fn admit(client: &Client, cast: &Cast) -> Result<SocketAddr> {
         age.context("the service has no placement")?
     ));
     say(format!("  It warms up under load for {WARMUP_SECONDS} s, which are not shown\n"));
+    Ok(ready_tasks(client, SERVICE, 1).await?[0].0)
+}
+
+/// Waits for `count` ready tasks, and gives each with its address.
+async fn ready_tasks(client: &Client, job: &str, count: usize) -> Result<Vec<(SocketAddr, Task)>> {
     let ready = async {
         loop {
-            let tasks = client.job(SERVICE).await?.tasks;
-            if let Some(address) =
-                tasks.into_iter().filter(|task| task.ready).find_map(|task| task.address)
-            {
-                return anyhow::Ok(address.parse()?);
+            let tasks = client.job(job).await?.tasks.into_iter().filter(|task| task.ready);
+            let found = Vec::from_iter(
+                tasks.filter_map(|it| Some((it.address.as_ref()?.parse().ok()?, it))),
+            );
+            if found.len() >= count {
+                return anyhow::Ok(found);
             }
             sleep(Duration::from_millis(100)).await;
         }
     };
-    timeout(START_TIMEOUT, ready).await.context("the service did not become ready")?
+    timeout(START_TIMEOUT, ready).await.with_context(|| format!("{job} did not become ready"))?
 }

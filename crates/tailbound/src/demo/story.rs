@@ -154,7 +154,7 @@ impl Story {
     }
 }
 
-fn tail_ms(window: &Summary) -> f64 {
+pub fn tail_ms(window: &Summary) -> f64 {
     window.quantile(TARGET.quantile).unwrap_or_default().as_secs_f64() * 1e3
 }
 

@@ -35,6 +35,11 @@ pub fn note(text: impl Into<Text>) {
     let _ = writeln!(anstream::stderr().lock(), "{}", text.into().render());
 }
 
+/// Tells of a likely mistake that does not stop the command.
+pub fn warn(text: String) {
+    note(Text::styled(WARN, "warning: ").then(text));
+}
+
 /// Prints JSON for people and programs.
 pub fn say_json(value: &impl Serialize) {
     write_out(&text::harmless_json(

@@ -2,14 +2,19 @@
 
 #![allow(dead_code, reason = "each test program uses a part of this")]
 
+pub mod cli;
+
 use std::{
+    fs,
     process::Stdio,
     time::{Duration, Instant},
 };
 
 use tailbound_client::api::{Applied, Task};
 use tailbound_devcluster::{Cluster, Config};
+use tailbound_isolation::Tap;
 use tailbound_model::JobSpec;
+use tailbound_transport::{DataDir, Identity, Role};
 use tokio::net::TcpSocket;
 
 /// The program under test.
@@ -43,6 +48,11 @@ pub fn job(cluster: &Cluster, toml: &str) -> JobSpec {
     tailbound_jobfile::from_toml(&job_text(cluster, toml)).unwrap_or_else(|error| panic!("{error}"))
 }
 
+/// A line for a job file, without which its promise could not hold where packets may not be read.
+pub fn measure() -> &'static str {
+    if Tap::open(Tap::SMALL).is_ok() { "" } else { "\nmeasure = 'spans'\n" }
+}
+
 /// Submits a job that must be accepted.
 pub async fn submit(cluster: &Cluster, toml: &str) -> Applied {
     let spec = job(cluster, toml);
@@ -66,6 +76,17 @@ pub fn run_offline(cluster: &Cluster, server: &str, flags: &[&str]) -> std::proc
     let join = argv.iter().position(|word| word == "--join").unwrap();
     argv.splice(join..join + 2, flags.iter().map(|flag| (*flag).to_owned()));
     std::process::Command::new(&argv[0]).args(&argv[1..]).output().unwrap()
+}
+
+/// A copy of a running node's key and certificate.
+pub fn copy_identity(cluster: &Cluster, node: &str, role: Role) -> Identity {
+    let copy = tempfile::tempdir().unwrap();
+    let dir = DataDir::lock(copy.path(), role).unwrap();
+    fs::create_dir_all(copy.path().join("tls")).unwrap();
+    for file in ["tls/node.key", "tls/node.crt", "tls/ca.crt"] {
+        fs::copy(cluster.node(node).data_dir.join(file), copy.path().join(file)).unwrap();
+    }
+    Identity::load(&dir).unwrap().unwrap()
 }
 
 /// A socket that does not listen, so a server can bind its port too but nobody is given it by chance.

@@ -5,6 +5,7 @@ mod balking;
 #[path = "../common/mod.rs"]
 mod common;
 mod first_call;
+mod prevention;
 mod steady;
 
 use std::{

@@ -98,3 +98,19 @@ async fn a_job_that_is_short_of_cpu_is_told_who_has_it() {
     }
     why_finding(&cluster, "low", "best-effort job high, of priority 10, uses").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_whose_cpu_goes_to_another_program_is_told_so_and_no_idle_job_is_named() {
+    let cluster = common::start(common::small_config(1)).await;
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap();
+    let cpu = (0..).find(|cpu| allowed.is_set(*cpu)).unwrap().to_string();
+    let spin = ["taskset", "-c", &cpu, "sh", "-c", "while :; do :; done"];
+    let _outsider =
+        tokio::process::Command::new(spin[0]).args(&spin[1..]).kill_on_drop(true).spawn().unwrap();
+    common::submit(&cluster, "name = 'idle'\ncommand = ['sleep', '600']\ncpu = 0.01").await;
+    common::submit(&cluster, &format!("name = 'busy'\ncommand = {spin:?}\ntasks = 1\ncpu = 0.01"))
+        .await;
+    ready_task(&cluster, "idle").await;
+    let why = why_finding(&cluster, "busy", "programs outside Tailbound's tasks use").await;
+    assert!(why.findings.iter().all(|it| !it.message.contains("job idle")), "{why:#?}");
+}

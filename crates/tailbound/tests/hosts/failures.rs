@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::Write,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
@@ -88,6 +89,32 @@ async fn tasks_outlive_their_keeper() {
     assert_eq!((ended.id, scratch.lines("batch").len()), (batch.id, 1));
     kill(service.pid.unwrap()).await;
     task_where(&cluster, "service", |task| task.ready && task.restarts == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keeper_that_dies_as_it_starts_is_noticed_though_its_reaper_stays_for_unread_output() {
+    let (cluster, _scratch, service, _) = busy_host().await;
+    logs_with(&cluster, "service", "1\n").await;
+    let (keeper, private) = (keeper_of(&service), work_folder(&service).join("../../private"));
+    rustix::process::kill_process(Pid::from_raw(keeper as i32).unwrap(), Signal::STOP).unwrap();
+    let is_stopped = async || status(keeper, "State").filter(|state| state.starts_with('T'));
+    eventually("the keeper to stop", is_stopped).await;
+    let stage = private.join(format!("tasks/{}/output.stage", service.id));
+    let mut stage = fs::File::options().read(true).write(true).open(stage).unwrap();
+    stage.write_all(b"unread\n").unwrap();
+    // A keeper reads this before it takes any output.
+    let (file, setup) = (private.join("setup"), fs::read(private.join("setup")).unwrap());
+    fs::write(&file, [u8::MAX]).unwrap();
+    kill(keeper).await;
+
+    let complaint = eventually("the agent's complaint", async || {
+        let log = cluster.log(HOST);
+        log.lines().find(|it| it.contains("ERROR") && it.contains("the keeper")).map(String::from)
+    })
+    .await;
+    assert!(complaint.contains("its format"), "{complaint}");
+    fs::write(file, setup).unwrap();
+    settle(&cluster, HOST, "after").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

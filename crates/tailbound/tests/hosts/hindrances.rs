@@ -79,6 +79,25 @@ async fn the_port_for_spans_is_kept_for_the_next_agent_which_starts_even_without
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_task_of_a_root_agent_can_take_the_port_for_spans_once_agent_and_keeper_are_dead() {
+    if !is_root() {
+        return eprintln!("skipped: it needs root");
+    }
+    let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let script = "until [ -e $S/go ]; do sleep 0.1; done; \
+                  perl -MSocket -e \"socket(S, PF_INET, SOCK_STREAM, 0); \
+                  exit(bind(S, sockaddr_in(${OTEL_EXPORTER_OTLP_ENDPOINT##*:}, INADDR_LOOPBACK)) ? 0 : \\$! + 0)\"; \
+                  echo $? >> $S/errno; exec sleep 999";
+    scratch.submit(&cluster, "web", script, "class = 'reserved'").await;
+    let task = ready_task(&cluster, "web").await;
+    cluster.kill("host-1").unwrap();
+    kill(keeper_of(&task)).await;
+    scratch.touch("go");
+    let errno = eventually("its attempt", async || scratch.lines("errno").pop()).await;
+    assert_eq!(errno, libc::EACCES.to_string());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_reserved_task_takes_its_fixed_port_from_a_batch_task_which_loses_no_retry() {
     let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
     let script = "echo $PORT >> $S/ports; exec sleep 999";

@@ -1,8 +1,11 @@
 //! `logs --all` ends, and `logs --follow` prints each line once and whole, or says what it missed.
 
 use std::{
-    io::{BufRead, BufReader, Read},
+    io::{BufRead, BufReader, Read, Write},
+    os::unix::fs::MetadataExt,
+    path::Path,
     process::{Child, Stdio},
+    time::{Duration, Instant},
 };
 
 use tailbound_client::api::LogQuery;
@@ -127,4 +130,54 @@ async fn a_cursor_keeps_the_place_of_a_task_that_an_answer_leaves_out() {
     let one = read(Some(both.logs[0].task), Some(both.cursor)).await;
     let again = read(None, Some(one.cursor)).await;
     assert_eq!(Vec::from_iter(again.logs.iter().map(|log| log.text.as_str())), ["", ""]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_has_every_line_once_and_no_secret_however_often_its_keeper_is_killed() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let mut put = cluster.command();
+    let mut put = put.args(["secret", "set", "key"]).stdin(Stdio::piped()).spawn().unwrap();
+    put.stdin.take().unwrap().write_all(b"hunter22").unwrap();
+    assert!(put.wait().unwrap().success());
+    // It prints whenever the test is about to kill, so that the log is never rotated.
+    let script = "n=0; until [ -e $S/end ]; do \
+                  if [ -e $S/go ]; then rm $S/go; seq -f \"%.0f $KEY\" $n $((n + 9999)); n=$((n + 10000)); fi; \
+                  sleep 0.01; done; echo $n > $S/count";
+    let fields = "tasks = 1\n[secrets]\nKEY = 'key'";
+    scratch.submit(&cluster, "count", script, fields).await;
+    let task = task_where(&cluster, "count", |task| task.pid.is_some()).await;
+    let private = work_folder(&task).join("../../private");
+    let size = || {
+        let segments = private.join(format!("logs/{}", task.id)).read_dir().into_iter().flatten();
+        segments.map(|it| it.unwrap().metadata().unwrap().len()).sum::<u64>()
+    };
+    let mut killed = 0;
+    for _ in 0..40 {
+        let next = async || keeper_in(&private).filter(|keeper| *keeper != killed);
+        killed = common::eventually("a keeper", next).await;
+        let (before, began) = (size(), Instant::now());
+        scratch.touch("go");
+        while size() == before {
+            assert!(began.elapsed() < Duration::from_secs(60), "nothing is copied");
+        }
+        kill(killed).await;
+    }
+    scratch.touch("end");
+    task_in(&cluster, "count", TaskState::Succeeded).await;
+    let count: usize = scratch.lines("count")[0].parse().unwrap();
+    let mut all = logs(&cluster, &["count", "--all"]);
+    let checked =
+        lines(&mut all).zip(0..).map(|(line, n)| assert_eq!(line, format!("{n} [secret]")));
+    assert_eq!(checked.count(), count);
+    assert_eq!(end(all), "");
+}
+
+/// The keeper that holds the lock in this `private` folder.
+fn keeper_in(private: &Path) -> Option<u32> {
+    let lock = format!(":{} ", private.join("keeper.lock").metadata().ok()?.ino());
+    let locks = std::fs::read_to_string("/proc/locks").unwrap();
+    let pid =
+        locks.lines().find(|it| it.contains(&lock))?.split_whitespace().nth(4)?.parse().ok()?;
+    let command = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+    command.contains("agent-keeper").then_some(pid)
 }

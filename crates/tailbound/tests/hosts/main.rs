@@ -1,25 +1,39 @@
 //! Real agents running real tasks: their life, their hosts' failures and deploys.
 
 mod addresses;
+mod callers;
+mod calls;
+mod canaries;
 mod capacity;
 #[path = "../common/mod.rs"]
 mod common;
 mod crowds;
 mod dependencies;
 mod deploys;
+mod exec;
 mod explanations;
 mod failures;
+mod files;
+mod gateway;
 mod hindrances;
 mod logs;
+mod memory;
+mod pipelines;
+mod plans;
 mod programs;
+mod relays;
 mod reports;
 mod restores;
+mod returns;
+mod rollbacks;
 mod separation;
 mod silence;
 mod spans;
 mod stalls;
+mod standby;
 mod support;
 mod tasks;
+mod teams;
 mod volume_orders;
 mod volume_safety;
 mod volumes;

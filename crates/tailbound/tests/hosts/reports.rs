@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use serde_json::Value;
-use tailbound_client::api::{Report, ReportQuery};
+use tailbound_client::api::{PromiseReport, Report, ReportQuery, TaskCounts};
 use tailbound_devcluster::Cluster;
 use tailbound_model::{PromiseState, TaskState};
+use tailbound_workloads::load::{Client, Plan};
 
 use crate::{
     common::{self, eventually},
-    support::{ready_task, task_in},
+    support::{Scratch, kill, ready_task, task_in},
 };
 
 const FAILING: &str = r#"
@@ -129,7 +130,7 @@ async fn each_attempt_counts_once_with_its_cpu_time_as_finished_or_lost() {
 #[tokio::test(flavor = "multi_thread")]
 async fn metrics_tell_an_idle_promise_and_count_a_reserved_jobs_replicas() {
     let cluster = common::start(common::small_config(1)).await;
-    common::submit(&cluster, &FAILING.replace("0.3", "0")).await;
+    common::submit(&cluster, &(FAILING.replace("0.3", "0") + common::measure())).await;
     let reserved = "name = 'db'\ncommand = ['sleep', '600']\nclass = 'reserved'\ncpu = 0.1";
     common::submit(&cluster, reserved).await;
     let http = tailbound_transport::https::client(None).unwrap().build().unwrap();
@@ -157,7 +158,11 @@ async fn metrics_tell_an_idle_promise_and_count_a_reserved_jobs_replicas() {
 #[tokio::test(flavor = "multi_thread")]
 async fn metrics_tell_an_idle_promise_whose_rate_is_unproven() {
     let cluster = common::start(common::small_config(1)).await;
-    common::submit(&cluster, &FAILING.replace("0.3", "0").replace("at 100 ", "at 1000 ")).await;
+    common::submit(
+        &cluster,
+        &(FAILING.replace("0.3", "0").replace("at 100 ", "at 1000 ") + common::measure()),
+    )
+    .await;
     let http = tailbound_transport::https::client(None).unwrap().build().unwrap();
     let url = format!("http://{}/key/1", ready_task(&cluster, "web").await.address.unwrap());
     let reason = async || cluster.client().job("web").await.ok()?.promise_reason;
@@ -175,4 +180,58 @@ async fn metrics_tell_an_idle_promise_whose_rate_is_unproven() {
         answer.text().await.ok()?.contains(r#"promise_idle{service="web"} 1"#).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_without_a_reachable_replica_is_not_called_kept() {
+    let (cluster, scratch) = (common::start(common::small_config(1)).await, Scratch::new());
+    let script = format!("[ -e $S/down ] || exec {} lab service", cluster.task_program().display());
+    let fields = "promise = 'p99 under 5 s at 100 rps'\nready = { http = '/ready' }";
+    scratch.submit(&cluster, "web", &script, &[fields, common::measure()].concat()).await;
+    let task = ready_task(&cluster, "web").await;
+    let load =
+        Client::start(Plan::steady(20.0, Vec::new()), vec![task.address.unwrap().parse().unwrap()]);
+    let web = async |wanted: &dyn Fn(&PromiseReport) -> bool| {
+        report(&cluster, |it| it.promises.first().is_some_and(wanted)).await.promises.remove(0)
+    };
+    let healthy = web(&|it| it.windows >= 3).await;
+    assert_eq!((healthy.kept, healthy.unreachable_seconds), (Some(true), 0), "{healthy:?}");
+    drop(load);
+
+    // Its host is out of reach, and later vouches for every second.
+    cluster.pause("relay-1").unwrap();
+    web(&|it| it.unreachable_seconds >= 3).await;
+    cluster.resume("relay-1").unwrap();
+    let cut_off = web(&|it| it.coverage > 0.8).await;
+    assert_eq!(cut_off.kept, None, "{cut_off:?}");
+    let text = printed(&cluster, "report");
+    assert!(text.contains(" unreachable ") && text.contains("at most 100%"), "{text}");
+
+    // Its host is heard, and it does not run.
+    scratch.touch("down");
+    kill(task.pid.unwrap()).await;
+    web(&|it| it.unreachable_seconds >= cut_off.unreachable_seconds + 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_lists_the_tasks_of_the_run_in_its_heading() {
+    let (cluster, scratch) = (common::start(common::small_config(1)).await, Scratch::new());
+    scratch.submit(&cluster, "load", "test -e $S/ok", "tasks = 3").await;
+    let ended = async |wanted: fn(TaskCounts) -> bool| {
+        let is_so =
+            async || wanted(cluster.client().job("load").await.ok()?.summary.counts).then_some(());
+        eventually("the run to end", is_so).await
+    };
+    ended(|counts| counts.failed == 3).await;
+    scratch.touch("ok");
+    let spec = cluster.client().job("load").await.unwrap().spec;
+    std::fs::write(scratch.path("load.json"), spec.to_string()).unwrap();
+    printed(&cluster, &format!("run {}", scratch.path("load.json").display()));
+    ended(|counts| counts.succeeded == 3).await;
+    let rows = |text: &str, state| {
+        text.lines().filter(|line| line.contains(state) && line.contains("host-1 ")).count()
+    };
+    let (usual, all) = (printed(&cluster, "status load"), printed(&cluster, "status load --all"));
+    assert_eq!((rows(&usual, "succeeded"), rows(&usual, "failed")), (3, 0), "{usual}");
+    assert_eq!((rows(&all, "failed (earlier run)"), rows(&all, "earlier")), (3, 3), "{all}");
 }

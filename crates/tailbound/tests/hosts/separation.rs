@@ -1,6 +1,11 @@
 //! What keeps a job's secrets from other jobs, from hosts that it did not ask for, and from its log.
 
-use std::fs;
+use std::{
+    fs,
+    os::unix::process::CommandExt,
+    path::PathBuf,
+    process::{Child, Command},
+};
 
 use tailbound_client::api::{NewJoinToken, NodeRole};
 use tailbound_devcluster::{Cluster, Config};
@@ -11,6 +16,8 @@ use crate::{
     common::{self, small_config},
     support::*,
 };
+
+const NOBODY: u32 = 65_534;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_names_with_the_same_usual_user_get_different_ones_and_keep_them() {
@@ -73,6 +80,92 @@ async fn a_host_that_enrols_again_keeps_the_labels_of_its_earlier_token() {
         settle(&cluster, "host-1", &format!("back-{name}")).await;
         scratch.submit(&cluster, name, "true", "tasks = 1\nrequire = { tier = 'payments' }").await;
         task_in(&cluster, name, TaskState::Succeeded).await;
+    }
+}
+
+/// An agent named `guest` that the harness does not run.
+pub struct Guest {
+    process: Child,
+    teardown: Command,
+}
+
+impl Guest {
+    /// Starts one that has no root, and may have secrets all the same.
+    pub async fn without_root(cluster: &Cluster, scratch: &Scratch) -> Self {
+        let labels = [("secrets".into(), "without-root".into())].into();
+        let name = Some("guest".into());
+        let wanted = NewJoinToken { role: NodeRole::Agent, name, labels, ttl_seconds: None };
+        let token = cluster.client().create_join_token(&wanted).await.unwrap().token;
+        let user = if is_root() { NOBODY } else { rustix::process::geteuid().as_raw() };
+        Self::start(cluster, scratch.path("guest"), user, &token)
+    }
+
+    fn start(cluster: &Cluster, folder: PathBuf, user: u32, token: &str) -> Self {
+        let relay = &cluster.node("relay-1").argv;
+        let listen = &relay[relay.iter().position(|word| word == "--listen").unwrap() + 1];
+        let [mut agent, teardown] = ["agent", "agent-teardown"].map(|verb| {
+            let mut command = Command::new(cluster.task_program());
+            if is_root() {
+                command.uid(user).gid(user);
+            }
+            command.args([verb, "--name", "guest", "--data-dir"]).arg(&folder);
+            command.arg("--task-dir").arg(folder.with_extension(format!("tasks-{user}")));
+            command
+        });
+        agent.args(["--relays", listen, "--join", cluster.node("server-1").api.as_ref().unwrap()]);
+        agent.arg("--volume-dir").arg(folder.with_extension(format!("volumes-{user}")));
+        agent.args(["--label", &format!("user={user}")]).env("TAILBOUND_JOIN_TOKEN", token);
+        Self { process: agent.spawn().unwrap(), teardown }
+    }
+}
+
+impl Drop for Guest {
+    fn drop(&mut self) {
+        drop(self.process.kill().and_then(|()| self.process.wait()));
+        drop(self.teardown.status());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_whose_tasks_could_read_its_key_gets_secrets_only_if_its_join_token_allows() {
+    if !is_root() {
+        return;
+    }
+    let (cluster, scratch) = (common::start(small_config(0)).await, Scratch::new());
+    let client = cluster.client();
+    client.set_secret("key", Secret::new("hunter22")).await.unwrap();
+    let token = async |labels: &[(&str, &str)]| {
+        let labels = labels.iter().map(|&(key, value)| (key.into(), value.into())).collect();
+        let name = Some("guest".into());
+        let wanted = NewJoinToken { role: NodeRole::Agent, name, labels, ttl_seconds: None };
+        client.create_join_token(&wanted).await.unwrap().token
+    };
+    let with_secret = "class = 'reserved'\nsecrets = { KEY = 'key' }";
+    let spec = common::job(&cluster, &format!("name = 'pay'\ncommand = ['true']\n{with_secret}"));
+
+    // With the same key, root comes too late.
+    for user in [NOBODY, 0] {
+        let _guest = Guest::start(&cluster, scratch.path("first"), user, &token(&[]).await);
+        let plain = format!("tasks = 1\nrequire = {{ user = '{user}' }}");
+        scratch.submit(&cluster, &format!("plain-{user}"), "true", &plain).await;
+        task_in(&cluster, &format!("plain-{user}"), TaskState::Succeeded).await;
+        let refusal = format!("{:?}", client.apply(&spec, None).await.unwrap_err());
+        assert!(refusal.contains("join-token --label secrets=without-root"), "{refusal}");
+    }
+
+    for (user, labels) in [(0, &[][..]), (NOBODY, &[("secrets", "without-root")])] {
+        let name = format!("pay-{user}");
+        let _guest = Guest::start(&cluster, scratch.path(&name), user, &token(labels).await);
+        // The permission fixes none of its labels.
+        let labelled = async || {
+            let host = client.host("guest").await.ok()?;
+            (host.labels.get("user") == Some(&user.to_string())).then_some(())
+        };
+        common::eventually("its own label", labelled).await;
+        scratch
+            .submit(&cluster, &name, "echo got $KEY", "tasks = 1\nsecrets = { KEY = 'key' }")
+            .await;
+        logs_with(&cluster, &name, "got [secret]").await;
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use crate::{
     common::{self, eventually},
-    support::{keeper_of, kill},
+    support::{Hog, keeper_of, kill, ready_task, task_where},
 };
 
 /// The target is loose so that a busy machine does not break it.
@@ -144,4 +144,29 @@ async fn a_replica_that_turns_slow_beside_healthy_peers_is_replaced_on_another_h
     .await;
     println!("replaced after {:?}", began.elapsed());
     assert_eq!(errors(&load).iter().sum::<u64>(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_host_has_its_batch_work_frozen_and_then_loses_even_a_lone_replica() {
+    let (cluster, _load) = under_load(common::small_config(3), WEB, 3).await;
+    common::submit(&cluster, &WEB.replace("web", "solo").replace("replicas = 3", "")).await;
+    let solo = ready_task(&cluster, "solo").await;
+    let (host, address) = (solo.host.unwrap(), solo.address.unwrap().parse().unwrap());
+    let _solos_load = Client::start(Plan::steady(50.0, Vec::new()), vec![address]);
+    let hog =
+        Hog::start(&cluster, &format!("tasks = 1\ncpu = 0.01\nrequire.host = '{host}'")).await;
+    eventually("its rate to be proven", async || {
+        let why = cluster.client().job("solo").await.ok()?.promise_reason?;
+        (!why.contains("proven yet")).then_some(())
+    })
+    .await;
+
+    let beside = listed(&cluster, "server-1").await.into_iter().find(|it| it.host == host).unwrap();
+    for address in [address, beside.address.parse().unwrap()] {
+        set_delay(address, Duration::from_millis(350), None).unwrap();
+    }
+    hog.until_frozen().await;
+    task_where(&cluster, "solo", |task| task.host.as_ref().is_some_and(|it| *it != host)).await;
+    let said = String::from_utf8(cluster.command().arg("hosts").output().unwrap().stdout).unwrap();
+    assert!(said.contains(&format!("{host} is sick")) && said.contains("turned slow"), "{said}");
 }

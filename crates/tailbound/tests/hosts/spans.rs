@@ -38,10 +38,16 @@ impl Service {
     }
 
     async fn start_in(config: Config) -> Self {
+        Self::running(config, "sleep 1000", "").await
+    }
+
+    async fn running(config: Config, program: &str, fields: &str) -> Self {
         let (cluster, scratch) = (common::start(config).await, Scratch::new());
-        let script = "printenv OTEL_EXPORTER_OTLP_ENDPOINT OTEL_EXPORTER_OTLP_HEADERS > $S/env; \
-                      exec sleep 1000";
-        scratch.submit(&cluster, "web", script, "promise = 'p99 < 1s at 10 rps'").await;
+        let script = format!(
+            "printenv OTEL_EXPORTER_OTLP_ENDPOINT OTEL_EXPORTER_OTLP_HEADERS > $S/env; exec {program}"
+        );
+        let fields = format!("promise = 'p99 < 1s at 10 rps'\n{fields}");
+        scratch.submit(&cluster, "web", &script, &fields).await;
         let read = async || <[String; 2]>::try_from(scratch.lines("env")).ok();
         let [endpoint, header] = eventually("the task's variables", read).await;
         Self { cluster, endpoint, header, from: clock::wall().seconds().floor() }
@@ -130,15 +136,43 @@ async fn a_request_that_a_stopping_agent_counted_is_not_counted_again_by_its_spa
         cluster.restart(HOST).unwrap();
     }
     let sent: u64 = load.finish().iter().map(|window| window.count()).sum();
-    let counted = eventually("every span", async || {
+    let [spans, requests] = eventually("every span", async || {
         let spans = LatencyQuery { source: Some(LatencySeries::Spans), ..query.clone() };
-        let spans = total(&cluster.client().latency("web", spans).await.ok()?);
-        let requests = total(&cluster.client().latency("web", query.clone()).await.ok()?);
-        (spans >= sent).then_some(requests)
+        let spans = cluster.client().latency("web", spans).await.ok()?;
+        let requests = cluster.client().latency("web", query.clone()).await.ok()?;
+        (total(&spans) >= sent).then_some([spans, requests])
     })
     .await;
-    // A request may be answered just before a hand-over, and its span end just after.
-    assert!(counted.abs_diff(sent) <= 2, "{counted} of {sent}");
+    // A request may be answered just before a second ends, and its span end just after.
+    for (spans, requests) in spans.iter().zip(&requests) {
+        let least = if requests.coverage == 1.0 { spans.count.saturating_sub(2) } else { 0 };
+        assert!((least..=spans.count + 2).contains(&requests.count), "{spans:?}, {requests:?}");
+    }
+    let covered = requests.iter().filter(|window| window.coverage == 1.0 && window.count > 0);
+    // Where spans count, nothing is covered until their exporters have surely tried again.
+    let least = if common::measure().is_empty() { 4 } else { 1 };
+    assert!(total(&requests) <= sent && covered.count() >= least, "{requests:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spans_stand_in_for_a_port_only_if_the_job_says_so_and_status_suggests_that() {
+    for measure in ["requests", "spans"] {
+        let program = "env -u OTEL_EXPORTER_OTLP_ENDPOINT $TAILBOUND lab service";
+        let fields = format!("ready = {{ http = '/ready' }}\nmeasure = '{measure}'");
+        let service = Service::running(small_config(1), program, &fields).await;
+        ready_task(&service.cluster, "web").await;
+        let wanted = if measure == "spans" { "timed by spans" } else { "`measure = \"spans\"`" };
+        let said = eventually(wanted, async || {
+            service.export(&batch(1)).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            let said = service.cluster.command().args(["status", "web"]).output().unwrap().stdout;
+            let said = String::from_utf8(said).unwrap();
+            let is_settled = measure == "requests" || said.contains("holding");
+            (said.contains(wanted) && is_settled).then_some(said)
+        })
+        .await;
+        assert_eq!(said.contains("in doubt"), measure == "requests", "{said}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -136,6 +136,31 @@ async fn a_timeout_fails_the_task_that_outlived_it_while_the_agent_was_paused_an
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_timeout_fails_the_task_that_outlived_it_while_the_keeper_was_paused_too_and_no_other() {
+    use rustix::process::{Pid, Signal, kill_process};
+    const LIMIT: Duration = Duration::from_secs(10);
+    let ((cluster, quick), slow) = (start().await, Scratch::new());
+    let fields = format!("tasks = 1\nretries = 0\ntimeout = '{LIMIT:?}'");
+    quick.submit(&cluster, "quick", WAITER, &fields).await;
+    slow.submit(&cluster, "slow", WAITER, &fields).await;
+    let slow_pid = task_in(&cluster, "slow", TaskState::Running).await.pid.unwrap();
+    let running = task_in(&cluster, "quick", TaskState::Running).await;
+    let keeper = Pid::from_raw(keeper_of(&running) as i32).unwrap();
+    kill_process(keeper, Signal::STOP).unwrap();
+    cluster.pause("host-1").unwrap();
+    quick.touch("go");
+    until_dead(running.pid.unwrap()).await;
+    sleep(LIMIT).await;
+    slow.touch("go");
+    until_dead(slow_pid).await;
+    kill_process(keeper, Signal::CONT).unwrap();
+    cluster.resume("host-1").unwrap();
+    let reason = task_in(&cluster, "slow", TaskState::Failed).await.reason.unwrap();
+    assert!(reason.contains("timed out"), "{reason}");
+    task_in(&cluster, "quick", TaskState::Succeeded).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_check_whose_answer_waited_for_a_paused_agent_does_not_fail() {
     let (cluster, scratch) = start().await;
     let live = "live = { http = '/', interval = '100ms', timeout = '5s', failures = 1 }";

@@ -4,8 +4,12 @@
 
 use std::{
     fs::{self, Permissions},
+    io::{self, BufRead, BufReader, Write},
+    net::{TcpListener, TcpStream},
     os::unix::fs::PermissionsExt,
     path::PathBuf,
+    process::Command,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -48,6 +52,57 @@ impl Scratch {
     }
 }
 
+/// A web server for jobs to `fetch` from. It notes each path, and `answer` writes the reply.
+pub struct Origin {
+    port: u16,
+    asked: Arc<Mutex<Vec<String>>>,
+}
+
+impl Origin {
+    /// `answer` is also told how often the path was asked for before.
+    pub fn start(
+        answer: impl Fn(&str, usize, &mut TcpStream) -> io::Result<()> + Send + Sync + 'static,
+    ) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let this = Self { port: listener.local_addr().unwrap().port(), asked: Arc::default() };
+        let (asked, answer) = (this.asked.clone(), Arc::new(answer));
+        std::thread::spawn(move || {
+            for mut client in listener.incoming().flatten() {
+                let lines = BufReader::new(&client).lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                let Some(path) = head.concat().split(' ').nth(1).map(String::from) else {
+                    continue;
+                };
+                let before = asked.lock().unwrap().iter().filter(|it| **it == path).count();
+                asked.lock().unwrap().push(path.clone());
+                let answer = answer.clone();
+                std::thread::spawn(move || answer(&path, before, &mut client));
+            }
+        });
+        this
+    }
+
+    /// Announces all of `body`, and sends so many of its bytes.
+    pub fn send(client: &mut TcpStream, body: &[u8], bytes: usize) -> io::Result<()> {
+        write!(
+            client,
+            "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
+            body.len()
+        )?;
+        client.write_all(&body[..bytes.min(body.len())])
+    }
+
+    /// An entry of `fetch` that expects `body` at `path`.
+    pub fn entry(&self, path: &str, body: &[u8]) -> String {
+        let digest = common::cli::run(Command::new("sha256sum"), "-", body).out;
+        format!("{{ url = 'http://127.0.0.1:{}{path}', sha256 = '{}' }}", self.port, &digest[..64])
+    }
+
+    pub fn requests_for(&self, path: &str) -> usize {
+        self.asked.lock().unwrap().iter().filter(|it| *it == path).count()
+    }
+}
+
 /// A best-effort job that reports its work every 50 ms.
 pub struct Hog(Meter);
 
@@ -62,6 +117,13 @@ impl Hog {
 
     pub async fn until_free(&self) {
         eventually("full speed", async || (self.duty().await > 0.8).then_some(())).await;
+    }
+
+    pub async fn until_frozen(&self) {
+        eventually("a freeze", async || {
+            (self.duty().await + self.duty().await == 0.0).then_some(())
+        })
+        .await;
     }
 
     /// Waits until it works half of the time at most, and then checks that this lasts.

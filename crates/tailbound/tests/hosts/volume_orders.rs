@@ -38,8 +38,11 @@ async fn take_along(cluster: &Cluster, folder: &str, (host, parent): (&str, &str
 
 pub fn restore(cluster: &mut Cluster, backup: &Path) {
     cluster.wipe("server-1").unwrap();
-    let restored =
-        common::run_offline(cluster, "server-1", &["--restore", backup.to_str().unwrap()]);
+    let restored = common::run_offline(
+        cluster,
+        "server-1",
+        &["--restore", backup.to_str().unwrap(), "--keep-authority"],
+    );
     assert!(restored.status.success(), "{restored:?}");
     cluster.restart("server-1").unwrap();
 }
@@ -79,7 +82,35 @@ async fn a_replica_does_not_start_on_a_copy_that_broke_off() {
     let copy = Path::new(&parents[1]).join(Path::new(&first).file_name().unwrap());
     fs::remove_file(copy.join("data/starts")).unwrap();
     scratch.submit(&cluster, "db", WRITER, FIELDS).await;
-    until_refused(&cluster, "are missing").await;
+    until_refused(&cluster, "data has 1 files of 0 bytes here, and has 2 files").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_is_listed_as_one_until_its_move_ends_and_a_move_says_whether_it_compares() {
+    let (cluster, scratch) = start(2).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    let first = until_starts(&cluster, "db", 1).await;
+    let [from, to] = hosts(&cluster).await;
+    stop(&cluster, "db").await;
+    let said_by_move = |flags: &str| {
+        let words = format!("volume move db --replica 0 --to {to}{flags}");
+        let done = cluster.command().args(words.split(' ')).output().unwrap();
+        assert!(done.status.success(), "{done:?}");
+        String::from_utf8([done.stdout, done.stderr].concat()).unwrap()
+    };
+    assert!(said_by_move("").contains("is compared with its source"));
+
+    // No copy was made, so this is all the data there is.
+    for words in ["volume list db", "volume remove db --unused", &format!("host forget {from}")] {
+        order(&cluster, words);
+        let listed = order(&cluster, "volume list db");
+        let line = listed.lines().find(|it| it.contains(&first)).expect(&listed);
+        assert!(line.contains("(source of a move)") && !line.contains("unused"), "{line}");
+    }
+    for flags in [" --unverified", ""] {
+        assert!(said_by_move(flags).contains("Nothing is compared"));
+    }
+    assert!(order(&cluster, "volume list db").contains("(arriving) (unverified)"));
 }
 
 /// A stopped replica with 6,000 files. Returns its folder, its host, and the other with its volume folder.
@@ -106,23 +137,56 @@ async fn until_refused(cluster: &Cluster, words: &str) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_copy_that_lacks_one_file_is_not_started_on() {
-    for (source_dies, words) in [(false, "are missing"), (true, "cannot be compared")] {
-        let (mut cluster, scratch) = start(2).await;
-        let (first, hosts, parent) = with_many_files(&cluster, &scratch).await;
-        if source_dies {
-            cluster.kill(hosts[0]).unwrap();
-        }
-        take_along(&cluster, &first, (hosts[1], &parent)).await;
-        let copy = Path::new(&parent).join(Path::new(&first).file_name().unwrap());
-        fs::remove_file(copy.join("data/77")).unwrap();
-        scratch.submit(&cluster, "db", WRITER, FIELDS).await;
-        let reason = until_refused(&cluster, words).await;
+    let (cluster, scratch) = start(2).await;
+    let (first, hosts, parent) = with_many_files(&cluster, &scratch).await;
+    take_along(&cluster, &first, (hosts[1], &parent)).await;
+    let copy = Path::new(&parent).join(Path::new(&first).file_name().unwrap());
+    fs::remove_file(copy.join("data/77")).unwrap();
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    until_refused(&cluster, "differs from its source").await;
 
-        fs::write(copy.join("data/77"), "row").unwrap();
-        let named = reason.rsplit_once("delete ").unwrap().1.split(',').next().unwrap();
-        fs::remove_file(named).unwrap();
-        until_starts(&cluster, "db", 2).await;
-    }
+    fs::write(copy.join("data/77"), "row").unwrap();
+    until_starts(&cluster, "db", 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_whose_source_has_died_needs_a_waiver_and_unused_then_leaves_that_source() {
+    let (mut cluster, scratch) = start(2).await;
+    let (first, hosts, parent) = with_many_files(&cluster, &scratch).await;
+    cluster.kill(hosts[0]).unwrap();
+    take_along(&cluster, &first, (hosts[1], &parent)).await;
+    order(&cluster, "volume remove db --unused");
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    until_refused(&cluster, "with --unverified").await;
+    order(&cluster, &format!("volume move db --replica 0 --to {} --unverified", hosts[1]));
+    until_starts(&cluster, "db", 2).await;
+    ready_task(&cluster, "db").await;
+
+    cluster.restart(hosts[0]).unwrap();
+    settle(&cluster, hosts[0], "after").await;
+    let (code, said) = tailbound(&cluster, "volume remove db --unused");
+    assert!(code == 1 && said.contains("nothing is unused"), "{said}");
+    assert!(Path::new(&first).join("data/77").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unused_deletes_exactly_the_folders_that_it_lists() {
+    let (cluster, scratch) = start(1).await;
+    scratch.submit(&cluster, "db", WRITER, &format!("{FIELDS}\nreplicas = 3")).await;
+    common::ready_tasks(&cluster, "db", 3).await;
+    order(&cluster, "scale db 2 --wait");
+    stop(&cluster, "db").await;
+    let paths = |words| {
+        let said = order(&cluster, words);
+        Vec::from_iter(said.split_whitespace().filter(|it| it.contains("/db.")).map(String::from))
+    };
+    let all = paths("volume list db");
+    assert_eq!(paths("volume remove db --unused --dry-run"), all[2..]);
+    assert!(order(&cluster, "volume list db").contains("kept (unused)"));
+    assert_eq!(paths("volume remove db --unused"), all[2..]);
+    let is_done = async || (paths("volume list db") == all[..2]).then_some(());
+    eventually("the removal", is_done).await;
+    assert!(all.iter().map(|it| Path::new(it).exists()).eq([true, true, false]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -145,6 +209,9 @@ async fn a_copy_that_differs_from_its_source_needs_an_operators_word_whatever_it
         "rm .made/data data/starts",
         "rm -r .made $1/.made data/starts",
         "echo deleted since > data/stale",
+        "echo 100 > data/balance && echo 250 > $1/data/balance",
+        // Its source is a mount point without its disk.
+        "mv $1/data $1/../away && mkdir $1/data && rm data/*",
         // As a copy that takes each file off its source leaves them, at the half.
         "rm $1/.made/data && echo 1 > data/first && echo 2 > $1/data/last",
     ];
@@ -160,14 +227,14 @@ async fn a_copy_that_differs_from_its_source_needs_an_operators_word_whatever_it
         assert!(Command::new("sh").args(["-c", &script, "sh", &first]).status().unwrap().success());
         order(&cluster, &format!("volume move db --replica 0 --to {}", hosts[1]));
         scratch.submit(&cluster, "db", WRITER, FIELDS).await;
-        let reason = until_refused(&cluster, "on its old host").await;
-        fs::write(reason.split_once("create ").unwrap().1.split_once(')').unwrap().0, "").unwrap();
+        until_refused(&cluster, "on its old host").await;
+        order(&cluster, &format!("volume move db --replica 0 --to {} --unverified", hosts[1]));
         ready_task(&cluster, "db").await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_operators_word_does_not_cover_a_volume_that_its_source_could_not_count() {
+async fn an_operators_word_does_not_cover_a_volume_that_is_missing() {
     let (cluster, scratch) = start(2).await;
     let fields = FIELDS.replace("['data']", "['data', 'cache']");
     scratch.submit(&cluster, "db", WRITER, &fields).await;
@@ -180,8 +247,8 @@ async fn an_operators_word_does_not_cover_a_volume_that_its_source_could_not_cou
     assert!(Command::new("sh").args(["-c", &script, "sh", &first]).status().unwrap().success());
     order(&cluster, &format!("volume move db --replica 0 --to {}", hosts[1]));
     scratch.submit(&cluster, "db", WRITER, &fields).await;
-    let reason = until_refused(&cluster, "cache holds").await;
-    fs::write(reason.split_once("create ").unwrap().1.split_once(')').unwrap().0, "").unwrap();
+    until_refused(&cluster, "/data is not the folder that the replica last ran on").await;
+    order(&cluster, &format!("volume move db --replica 0 --to {} --unverified", hosts[1]));
     until_refused(&cluster, "/data; mount their disk").await;
 }
 
@@ -221,6 +288,71 @@ async fn after_a_restore_volumes_wait_for_a_host_that_joined_after_the_backup() 
     eventually("the host's report", resume).await;
     assert!(order(&cluster, "volume list db").contains("late"));
     common::tear_down_renamed(&mut cluster, "host-2", "late").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_restore_that_no_list_has_survived_tokens_and_volumes_wait_for_an_admin() {
+    let (mut cluster, scratch) = start(1).await;
+    let backup = scratch.path("backup");
+    fs::write(&backup, cluster.client().snapshot().await.unwrap()).unwrap();
+    cluster.wipe("relay-1").unwrap();
+    restore(&mut cluster, &backup);
+    let admin = fs::read_to_string(cluster.node("server-1").data_dir.join("admin.token")).unwrap();
+    let as_admin = |cluster: &Cluster, words: &str| {
+        let mut command = cluster.command();
+        command.env("TAILBOUND_TOKEN", admin.trim()).args(words.split(' ')).output().unwrap()
+    };
+    let token = eventually("the server", async || {
+        Some(as_admin(&cluster, "join-token relay --name relay-1")).filter(|it| it.status.success())
+    });
+    fs::write(cluster.dir().join("join-tokens/relay-1"), token.await.stdout).unwrap();
+    cluster.restart("relay-1").unwrap();
+    // Only the relay is named once the host has reported through it.
+    let names_it = async || {
+        let refused = as_admin(&cluster, "volume resume");
+        assert!(!refused.status.success());
+        String::from_utf8_lossy(&refused.stderr).contains("backup: relay-1").then_some(())
+    };
+    eventually("the host's report", names_it).await;
+    let (code, said) = tailbound(&cluster, "hosts");
+    assert!(code != 0 && said.contains("tailbound token resume"), "{said}");
+    assert!(as_admin(&cluster, "token resume").status.success());
+    assert_eq!(tailbound(&cluster, "volume resume").0, 1);
+    order(&cluster, "volume resume --force");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_in_a_backup_does_not_delete_what_was_moved_to_that_host_later() {
+    let (mut cluster, scratch) = start(2).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    let first = until_starts(&cluster, "db", 1).await;
+    let hosts = hosts(&cluster).await;
+    let parents = parents(&cluster, &scratch, hosts).await;
+    take_along(&cluster, &first, (hosts[1], &parents[1])).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    let second = until_starts(&cluster, "db", 2).await;
+    ready_task(&cluster, "db").await;
+    cluster.kill(hosts[0]).unwrap();
+    order(&cluster, "volume remove db --unused");
+    let backup = scratch.path("backup");
+    fs::write(&backup, cluster.client().snapshot().await.unwrap()).unwrap();
+
+    cluster.restart(hosts[0]).unwrap();
+    eventually("the removal", async || (!Path::new(&first).exists()).then_some(())).await;
+    let is_ready = async || {
+        let host = cluster.client().host(hosts[0]).await.ok()?;
+        let is_struck = order(&cluster, "volume list db").lines().count() == 2;
+        host.measurement_age_ms.filter(|age| *age < 1500 && is_struck)
+    };
+    eventually("the host's report and measurements", is_ready).await;
+    take_along(&cluster, &second, (hosts[0], &parents[0])).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    let third = until_starts(&cluster, "db", 3).await;
+    restore(&mut cluster, &backup);
+    let resume = async || (tailbound(&cluster, "volume resume").0 == 0).then_some(());
+    eventually("every host's report", resume).await;
+    assert_eq!(until_starts(&cluster, "db", 4).await, third);
+    assert_eq!(fs::read_to_string(format!("{second}/data/starts")).unwrap().lines().count(), 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -84,8 +84,6 @@ async fn volumes_follow_a_copy_are_never_made_anew_unasked_and_go_only_when_remo
             .success()
     );
     fs::rename(second.with_extension("part"), second).unwrap();
-    fs::remove_file(reason.split_once("then delete ").unwrap().1.split_once(',').unwrap().0)
-        .unwrap();
     let renamed = until_starts(&cluster, "db", 2).await;
     assert_eq!(Path::new(&renamed).parent(), second.parent());
 
@@ -125,8 +123,11 @@ async fn a_restore_runs_no_replica_twice_leaves_none_dead_and_finds_later_volume
     let restarted = task_where(&cluster, "crashed", |task| task.ready && task.restarts == 1).await;
 
     cluster.wipe("server-1").unwrap();
-    let restored =
-        common::run_offline(&cluster, "server-1", &["--restore", backup.to_str().unwrap()]);
+    let restored = common::run_offline(
+        &cluster,
+        "server-1",
+        &["--restore", backup.to_str().unwrap(), "--keep-authority"],
+    );
     assert!(restored.status.success(), "{restored:?}");
     cluster.restart("server-1").unwrap();
     task_where(&cluster, "crashed", |task| task.pid == restarted.pid).await;

@@ -11,7 +11,7 @@ use tailbound_model::TaskState;
 
 use crate::common::{self, PROGRAM, eventually, small_config};
 
-/// An image of this machine's `sh`, `cat` and `sleep` and of the program under test, in podman's store.
+/// An image of this machine's `sh`, `cat`, `sleep` and `stty`, and of the program under test, in podman's store.
 pub struct Image(pub String);
 
 impl Image {
@@ -22,6 +22,7 @@ impl Image {
             ("/bin/sh", "sh"),
             ("/bin/cat", "cat"),
             ("/bin/sleep", "sleep"),
+            ("/bin/stty", "stty"),
             (PROGRAM, "tailbound"),
         ] {
             install(program, &root, &format!("bin/{name}"));
@@ -221,4 +222,45 @@ async fn a_container_still_finds_its_volume_at_the_path_that_an_earlier_release_
     scratch.submit(&cluster, "db", &script, &fields).await;
     let logs = logs_with(&cluster, "db", "read: ").await;
     assert!(logs.contains("read: precious."), "{logs}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_container_gets_its_files_downloads_and_secret_files() {
+    let (cluster, image) = (common::start(small_config(1)).await, Image::build("SIGTERM"));
+    cluster.client().set_secret("key", tailbound_model::Secret::new("hunter22")).await.unwrap();
+    const SCRIPT: &[u8] =
+        b"#!/bin/sh\nread key < key.pem; echo $(cat /task/conf/app) ${#key} $key done";
+    let origin = Origin::start(|_, _, client| Origin::send(client, SCRIPT, usize::MAX));
+    let files = "files = { 'conf/app' = { text = 'set' }, 'key.pem' = { secret = 'key' } }";
+    let (image, fetch) = (&image.0, origin.entry("/run", SCRIPT));
+    let job =
+        format!("name = 'c'\nimage = '{image}'\ncommand = ['./run']\ntasks = 1\nfetch = {fetch}");
+    common::submit(&cluster, &format!("{job}\n{files}")).await;
+    assert_eq!(logs_with(&cluster, "c", "done").await, "set 8 [secret] done\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_in_a_container_is_confined_as_its_task_is() {
+    use common::cli::{self, Going, exec};
+    let (cluster, image) = (common::start(small_config(1)).await, Image::build("SIGTERM"));
+    let facts = "while read name rest; do case $name in Uid:|CapEff:|NoNewPrivs:|Seccomp:) echo $name $rest; esac; \
+        done < /proc/self/status; cat /proc/self/cgroup; echo $FROM $PORT $PWD /only* told";
+    let job = format!("name = 'c'\nimage = '{}'\nclass = 'reserved'\ncpu = 0.1", image.0);
+    common::submit(&cluster, &format!("{job}\ncommand = ['sh', '-c', '{facts}; exec sleep 600']"))
+        .await;
+    let (told, _) = (logs_with(&cluster, "c", "told\n").await, ready_task(&cluster, "c").await);
+    let ran = cli::run(
+        exec(&cluster, "c", &format!("{facts}; cat >&2; sleep 600 & exit 7")),
+        "",
+        "input",
+    );
+    assert_eq!((ran.code, ran.out, &*ran.err), (7, told, "input"));
+    Going::try_terminal(exec(&cluster, "c", Going::TERMINAL_SCRIPT)).await;
+
+    let mut going = Going::piped(exec(&cluster, "c", "echo $$ > pid; echo waits; exec sleep 600"));
+    going.until("waits").await;
+    going.signal(rustix::process::Signal::TERM);
+    assert_eq!(going.exit_code().await, 143);
+    let look = || cli::run(exec(&cluster, "c", "test ! -e /proc/$(cat pid)"), "", "").code;
+    eventually("the command to be killed", async || (look() == 0).then_some(())).await;
 }

@@ -37,12 +37,18 @@ fn http() -> reqwest::Client {
     tailbound_transport::https::client(None).unwrap().build().unwrap()
 }
 
-fn monitoring_file(name: &str) -> PathBuf {
+pub fn monitoring_file(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/monitoring").join(name)
 }
 
 async fn reader_token(cluster: &Cluster) -> String {
-    let token = NewToken { name: "peer".into(), role: Role::Reader, ttl_seconds: None };
+    let token = NewToken {
+        name: "peer".into(),
+        role: Role::Reader,
+        ttl_seconds: None,
+        team: None,
+        all_teams: false,
+    };
     cluster.client().create_token(&token).await.unwrap().token
 }
 
@@ -214,9 +220,9 @@ async fn check_monitoring_files(prometheus: &Prometheus) {
     for name in
         words.filter(|word| word.strip_prefix("tailbound_").is_some_and(|rest| !rest.is_empty()))
     {
-        // A sound service has no notes.
-        let is_exported =
-            name == "tailbound_promise_note" || !prometheus.query(name).await.unwrap().is_empty();
+        // A sound service has no notes. The gateway's test looks for its own metric.
+        let is_exported = ["tailbound_promise_note", crate::gateway::EXPIRY].contains(&name)
+            || !prometheus.query(name).await.unwrap().is_empty();
         assert!(is_exported, "{name} is not exported");
     }
     let dashboard: Value = serde_json::from_str(&grafana).unwrap();

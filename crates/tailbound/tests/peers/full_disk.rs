@@ -378,3 +378,39 @@ async fn a_job_that_fills_the_disk_fails_however_it_does_so() {
     }
     assert_eq!(task_in(&cluster, "bystander", TaskState::Running).await.pid, bystander.pid);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_downloads_make_room_and_a_replica_with_files_restarts_on_a_full_disk() {
+    let scratch = Scratch::new();
+    let disk = Disk::mount(&scratch);
+    let cluster = disk.host().await;
+    let body =
+        |path: &str| vec![path.as_bytes()[1]; if path == "/huge" { 70 << 20 } else { 15 << 20 }];
+    let origin =
+        Origin::start(move |path, _, client| Origin::send(client, &body(path), usize::MAX));
+    let fetch = |name: &str| {
+        format!("fetch = {}", origin.entry(&format!("/{name}"), &body(&format!("/{name}"))))
+    };
+    for name in ["a", "b", "c", "d", "e"] {
+        scratch
+            .submit(
+                &cluster,
+                name,
+                &format!("test -s {name}"),
+                &format!("tasks = 1\n{}", fetch(name)),
+            )
+            .await;
+        task_in(&cluster, name, TaskState::Succeeded).await;
+    }
+    scratch.submit(&cluster, "huge", "true", &format!("tasks = 1\n{}", fetch("huge"))).await;
+    let reason = task_in(&cluster, "huge", TaskState::Stopped).await.reason.unwrap();
+    assert!(reason.contains("cannot fetch") && reason.contains("No space"), "{reason}");
+    cluster.client().stop("huge").await.unwrap();
+
+    let fields = format!("class = 'reserved'\nfiles.conf.text = 'set'\n{}", fetch("e"));
+    scratch.submit(&cluster, "service", "exec sleep 600", &fields).await;
+    let service = ready_task(&cluster, "service").await;
+    disk.fill();
+    kill(service.pid.unwrap()).await;
+    task_where(&cluster, "service", |task| task.ready && task.restarts > service.restarts).await;
+}

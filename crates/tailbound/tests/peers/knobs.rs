@@ -73,14 +73,14 @@ fn rate(mut take: impl FnMut() -> u64) -> f64 {
     take() as f64 / began.elapsed().as_secs_f64()
 }
 
-fn output(program: &str, arguments: &[&str]) -> String {
+pub fn output(program: &str, arguments: &[&str]) -> String {
     let output = Command::new(program).args(arguments).output().unwrap();
     assert!(output.status.success(), "{program}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }
 
 /// Runs plain commands without a shell, since busybox's would use its own `ip` and `tc`.
-fn run(commands: &str) {
+pub fn run(commands: &str) {
     for command in commands.split([';', '\n']) {
         let words = Vec::from_iter(command.split_whitespace());
         output(words[0], &words[1..]);

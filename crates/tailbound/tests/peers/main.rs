@@ -5,6 +5,8 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod calls;
+mod checks;
 mod confinement;
 mod container_ends;
 mod containers;
@@ -12,6 +14,8 @@ mod dashboard;
 mod databases;
 mod discovery;
 mod full_disk;
+mod gateway;
+mod generated;
 mod knobs;
 mod matrix;
 mod otel;
@@ -19,5 +23,9 @@ mod ports;
 mod power_cut;
 mod python;
 mod queueing;
+mod routes;
+mod shown_history;
+mod stale_copy;
 mod tap;
+mod unknown;
 mod watching;

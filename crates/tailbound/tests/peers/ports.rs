@@ -177,11 +177,13 @@ while True:
 async fn a_dependency_is_learned_from_connections_that_last_for_one_request() {
     let cluster = common::start(common::small_config(1)).await;
     let address = start_oracle(&cluster, "class = 'reserved'").await;
+    // It closes with a reset. Sockets in TIME_WAIT make a listing costly, and the agent would take few.
     let caller = format!(
         "
-import socket
+import socket, struct
 while True:
     with socket.create_connection('{address}'.split(':')) as oracle:
+        oracle.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 0))
         oracle.send(b'0.0003')
         oracle.recv(9)"
     );

@@ -34,11 +34,14 @@ impl Shop {
         let folder = python::install(script);
         let (python, path) = (python::PYTHON, folder.path().display());
         let cluster = common::start(common::small_config(1)).await;
+        let measure = common::measure();
         let job = format!(
             r#"name = "shop"
                command = ["{python}", "-m", {arguments}]
                env = {{ PYTHONPATH = "{path}:{path}/packages" }}
-               promise = "p99 under {millis} ms at 10 requests per second""#
+               promise = "p99 under {millis} ms at 10 requests per second"
+               spans = {{ exclude = ["/poll"] }}
+               {measure}"#
         );
         common::submit(&cluster, &job).await;
         let task = common::ready_tasks(&cluster, "shop", 1).await.remove(0);
@@ -89,7 +92,7 @@ async fn gunicorns_accept_queue_breaks_the_promise() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_queue_inside_the_process_is_seen_and_long_polls_are_not_taken_for_one() {
+async fn a_queue_inside_the_process_is_seen_and_excluded_long_polls_are_not_taken_for_one() {
     let shop = Shop::start("pool_service.py", r#""pool_service""#).await;
     // An agent that may not read packets cannot tell the two apart, so it only has its doubts.
     if Tap::open(Tap::SMALL).is_err() {

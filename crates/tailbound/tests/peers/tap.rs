@@ -127,3 +127,56 @@ fn requests_that_a_rule_redirects_count_for_the_task_that_gets_them() {
         .await;
     });
 }
+
+/// Keeps each connection open, and answers every request on it with a 500.
+const FAILING: &str = "
+import os, socket, threading
+def serve(link):
+    while link.recv(99): link.send(b'HTTP/1.1 500 X' + bytes([13, 10]) + b'Content-Length: 0' + bytes([13, 10] * 2))
+    link.close()
+server = socket.create_server(('', int(os.environ['PORT'])))
+while True: threading.Thread(target=serve, args=[server.accept()[0]]).start()";
+
+#[test]
+fn requests_that_reach_a_task_past_the_tap_are_unknown() {
+    let outside = network::build().unwrap();
+    let connect = || {
+        let connect = || network::enter(&outside).map(|()| TcpStream::connect((network::HOST, 80)));
+        thread::scope(|scope| scope.spawn(connect).join()).unwrap().unwrap().unwrap()
+    };
+    let fail = |link: &mut TcpStream| {
+        link.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        link.read_exact(&mut [0; 37]).unwrap();
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let cluster = common::start(common::small_config(1)).await;
+        let command = format!("command = ['{PYTHON}', '-c', \"\"\"{FAILING}\"\"\"]");
+        let fields = "cpu = 0.1\npromise = 'p99 under 30 s at 10 rps'\nready = { tcp = true }";
+        common::submit(&cluster, &format!("name = 'web'\n{fields}\n{command}")).await;
+        let address = common::ready_tasks(&cluster, "web", 1).await.remove(0).address.unwrap();
+        let port = address.rsplit(':').next().unwrap();
+        // Rules that rewrite each packet leave nothing in the kernel's table of connections, as BPF does.
+        let rules = format!(
+            "add table ip raw; add chain ip raw in {{ type filter hook prerouting priority -300; }};
+             add chain ip raw out {{ type filter hook output priority -300; }};
+             add rule ip raw in tcp dport 80 tcp dport set {port}
+             add rule ip raw out oifname != lo tcp sport {port} tcp sport set 80"
+        );
+        assert!(Command::new("nft").arg(rules).status().unwrap().success());
+        let unknown = async || {
+            let promises = cluster.client().report(Default::default()).await.ok()?.promises;
+            promises.first().map(|it| it.unread)
+        };
+        let brief = eventually("brief connections to be unknown", async || {
+            fail(&mut connect());
+            unknown().await.filter(|&it| it >= 20)
+        })
+        .await;
+        let lasting = std::cell::RefCell::new(connect());
+        eventually("a lasting connection to be unknown", async || {
+            (0..50).for_each(|_| fail(&mut lasting.borrow_mut()));
+            unknown().await.filter(|&it| it >= brief + 500)
+        })
+        .await;
+    });
+}

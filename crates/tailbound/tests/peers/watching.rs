@@ -153,6 +153,17 @@ async fn a_request_that_a_task_passes_to_its_own_port_counts_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_a_task_passes_on_over_a_brief_connection_counts_once() {
+    let cluster = common::start(common::small_config(1)).await;
+    let proxy = format!("{PROXY}; near = near.close(); far.close()");
+    let address = serve(&cluster, &proxy, "ready = { tcp = true }\nports = { app = 0 }").await;
+    assert!((0..20).all(|_| ask(&address, GET)));
+    counted(&cluster, "web", 20).await;
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(counted(&cluster, "web", 20).await, (20, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn requests_that_a_task_passes_on_from_an_undeclared_port_count() {
     let cluster = common::start(common::small_config(1)).await;
     let port = common::hold_a_port();

@@ -44,7 +44,10 @@ async fn every_route_demands_the_role_that_the_document_gives_it() {
     }
     open.retain(|line| line.contains(" /v1/"));
     open.sort();
-    assert_eq!(open, ["GET /v1/health", "GET /v1/openapi.json", "POST /v1/join"]);
+    assert_eq!(
+        open,
+        ["GET /v1/health", "GET /v1/openapi.json", "POST /v1/gateway-routes", "POST /v1/join"]
+    );
 
     let text = document.to_string();
     for reference in text.split("\"$ref\":\"#").skip(1).filter_map(|rest| rest.split('"').next()) {

@@ -28,7 +28,7 @@ async fn backed_up() -> Cluster {
 fn restore_afresh(cluster: &mut Cluster, flags: &[&str]) {
     cluster.wipe(SERVER).unwrap();
     let backup = cluster.dir().join("backup");
-    let flags = [&["--restore", backup.to_str().unwrap()], flags].concat();
+    let flags = [&["--restore", backup.to_str().unwrap(), "--keep-authority"], flags].concat();
     assert!(common::run_offline(cluster, SERVER, &flags).status.success());
 }
 
@@ -67,6 +67,9 @@ async fn a_restore_does_not_take_the_hosts_from_one_that_was_made_after_it() {
     cluster.wipe(SERVER).unwrap();
     copy(&cluster.dir().join("abandoned"), &data);
     cluster.restart(SERVER).unwrap();
+    // The relay has gone on to the later restore, so it frees none of this one's tokens.
+    let admin = api.token(fs::read_to_string(data.join("admin.token")).unwrap().trim());
+    admin.until(200, "POST /v1/cluster/resume-tokens", "").await;
     api.until(200, "GET /v1/jobs", "").await;
     health_when(&api, "later_epoch", "5000000000001").await;
     // It would have begun again by now.
@@ -133,13 +136,13 @@ async fn the_old_servers_advice_for_undoing_a_restore_takes_back_a_host_that_has
     old.until(200, "PUT /v1/jobs/wanted", JOB).await;
     old.get("/v1/jobs/wanted").await;
     ["server-2", "server-3"].iter().for_each(|server| cluster.kill(server).unwrap());
-    restore_afresh(&mut cluster, &[]);
+    restore_afresh(&mut cluster, &["--servers", "1"]);
     start_and_run(&mut cluster, "mistaken").await;
 
     cluster.restart("server-2").unwrap();
     health_when(&old, "hold", "stop every server, and run `tailbound server --recover`").await;
     [SERVER, "server-2"].iter().for_each(|server| cluster.kill(server).unwrap());
-    let recovered = common::run_offline(&cluster, "server-2", &["--recover"]);
+    let recovered = common::run_offline(&cluster, "server-2", &["--recover", "--servers", "1"]);
     assert!(recovered.status.success(), "{recovered:?}");
     cluster.restart("server-2").unwrap();
     old.until(200, "PUT /v1/jobs/later", JOB).await;

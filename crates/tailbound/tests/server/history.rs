@@ -43,3 +43,31 @@ async fn every_server_is_killed_at_once_and_no_request_is_lost_or_counted_twice(
         assert!(after.iter().zip(&after[8..]).all(|(a, b)| a["count"] == b["count"]), "{after:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn seconds_without_requests_never_get_the_targets_of_a_later_version() {
+    let mut cluster = hollow_cluster(1, 1).await;
+    let api = Api::of(&cluster, SERVERS[0]);
+    api.until(200, "PUT /v1/jobs/web", SERVICE).await;
+    common::ready_tasks(&cluster, "web", 1).await;
+    let began = clock::wall().0 / 1000 + 2;
+    whole_windows(&api, began, began + 1).await;
+    // From now on its seconds are listed, and have no requests.
+    cluster.kill("hollow").unwrap();
+    let from = clock::wall().0 / 1000 + 1;
+    let targets = async |from: u64| {
+        let line = format!("GET /v1/jobs/web/latency?from={from}&to={}", from + 1);
+        let first = async || api.call(&line, "").await.body["windows"].get(0).cloned();
+        let window = common::eventually("the window", first).await;
+        assert_eq!(window["count"], 0);
+        Vec::from_iter(
+            window["targets"].as_array().unwrap().iter().map(|it| it["target_ms"].clone()),
+        )
+    };
+    assert_eq!(targets(from).await, [25.0]);
+    cluster.restart("hollow").unwrap();
+    api.until(200, "PUT /v1/jobs/web", &SERVICE.replace("25ms", "90ms")).await;
+    cluster.kill("hollow").unwrap();
+    assert!(targets(from).await.is_empty());
+    assert_eq!(targets(clock::wall().0 / 1000 + 2).await, [90.0]);
+}

@@ -8,6 +8,7 @@ mod checks;
 mod coverage;
 mod epochs;
 mod failover;
+mod formation;
 mod freshness;
 mod history;
 mod http;
@@ -22,6 +23,7 @@ mod revocation;
 mod revoked_before_a_restore;
 mod secrets;
 mod stored;
+mod teams;
 
 use tailbound_devcluster::{Cluster, Config};
 

@@ -84,7 +84,11 @@ async fn a_backup_brings_back_a_cluster_whose_servers_are_all_gone() {
         backup[middle] ^= flipped_bit;
         fs::write(&path, &backup).unwrap();
         backup[middle] ^= flipped_bit;
-        run_offline(&cluster, "server-2", &["--restore", path.to_str().unwrap()])
+        run_offline(
+            &cluster,
+            "server-2",
+            &["--restore", path.to_str().unwrap(), "--keep-authority"],
+        )
     };
     assert!(String::from_utf8_lossy(&restore(1).stderr).contains("damaged"));
     let restored = restore(0);
@@ -109,7 +113,7 @@ async fn a_lone_survivor_is_recovered_and_fences_the_old_servers() {
     assert!(String::from_utf8_lossy(&refused.stderr).contains("is still running"), "{refused:?}");
     ["server-2", "server-3"].iter().for_each(|server| cluster.kill(server).unwrap());
 
-    let recovered = run_offline(&cluster, "server-1", &["--recover"]);
+    let recovered = run_offline(&cluster, "server-1", &["--recover", "--servers", "1"]);
     assert!(recovered.status.success(), "{recovered:?}");
     cluster.restart("server-1").unwrap();
     api.until(200, "PUT /v1/jobs/later", SERVICE).await;

@@ -41,7 +41,11 @@ async fn rolled_back_founder() -> Cluster {
     let (founder, log) = (Api::of(&cluster, SERVERS[0]), cluster.node(SERVERS[0]).data_dir.clone());
     // The harness has let the others join by now, so the founder is left alone by a recovery.
     SERVERS.iter().for_each(|server| cluster.kill(server).unwrap());
-    assert!(common::run_offline(&cluster, SERVERS[0], &["--recover"]).status.success());
+    assert!(
+        common::run_offline(&cluster, SERVERS[0], &["--recover", "--servers", "1"])
+            .status
+            .success()
+    );
     copy(&log, &cluster.dir().join("old"));
     SERVERS[1..].iter().for_each(|server| cluster.wipe(server).unwrap());
     SERVERS.iter().for_each(|server| cluster.restart(server).unwrap());

@@ -138,3 +138,32 @@ async fn many_placements_do_not_crowd_a_refusal_out_of_why() {
     let why = api.get("/v1/jobs/web/why").await;
     assert_eq!(why["events"][0]["kind"], "refused", "{why}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_shows_its_refused_change_until_it_is_changed_or_stopped() {
+    let cluster = hollow_cluster(1, 1).await;
+    let api = Api::of(&cluster, "server-1");
+    let put = async |status, name: &str, cpu: f64| {
+        let job = json!({"command": ["x"], "class": "reserved", "cpu": cpu});
+        api.expect(status, &format!("PUT /v1/jobs/{name}"), &job.to_string()).await;
+    };
+    let is_shown = async || api.get("/v1/jobs/web").await["refusal"]["kind"] == "refused";
+    put(200, "web", 0.1).await;
+    // These fill several blocks of events, before and after its own refusal.
+    let crowd = async || {
+        for number in 0..600 {
+            put(409, &format!("other-{number}"), 900.0).await;
+        }
+    };
+    crowd().await;
+    assert!(!is_shown().await);
+    put(409, "web", 900.0).await;
+    crowd().await;
+    assert!(is_shown().await);
+    put(200, "web", 0.2).await;
+    assert!(!is_shown().await);
+    put(409, "web", 900.0).await;
+    assert!(is_shown().await);
+    api.expect(200, "DELETE /v1/jobs/web", "").await;
+    assert!(!is_shown().await);
+}

@@ -95,7 +95,10 @@ async fn a_restore_beside_a_running_cluster_is_a_rehearsal_or_an_order_to_stop_i
     };
 
     let mut rehearsal = Spare::new(&cluster, "rehearsal");
-    assert!(complaint(&restore(&rehearsal, &[])).contains("server-1 is still running"));
+    assert!(
+        complaint(&restore(&rehearsal, &["--keep-authority"]))
+            .contains("server-1 is still running")
+    );
     assert!(restore(&rehearsal, &["--rehearse"]).status.success());
     assert!(complaint(&restore(&rehearsal, &["--rehearse"])).contains("a new folder"));
     let authority = fs::read_to_string(rehearsal.dir.join("ca.pem")).unwrap();
@@ -110,7 +113,9 @@ async fn a_restore_beside_a_running_cluster_is_a_rehearsal_or_an_order_to_stop_i
     assert!(!is_stopped().await);
 
     let mut heir = Spare::new(&cluster, "heir");
-    assert!(restore(&heir, &["--stop-old-servers"]).status.success());
-    assert_eq!(job_names(&heir.start(&cluster)).await, ["web"]);
+    assert!(restore(&heir, &["--stop-old-servers", "--keep-authority"]).status.success());
+    // No relay knows its address, so the backup's tokens stay suspended.
+    let admin = fs::read_to_string(heir.dir.join("admin.token")).unwrap();
+    assert_eq!(job_names(&heir.start(&cluster).token(admin.trim())).await, ["web"]);
     common::eventually("the old server to stop", async || is_stopped().await.then_some(())).await;
 }

@@ -93,3 +93,27 @@ async fn a_rescue_token_gets_a_member_its_join_token_while_the_others_wait_for_i
     enrol_again(&mut cluster, &rescuer, Role::Server, "server-3").await;
     assert_eq!(job_names(&api).await, ["web"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_holds_nothing_that_a_token_comes_from_and_a_new_authority_voids_the_token() {
+    let mut cluster = hollow_cluster(1, 1).await;
+    let (admin, key) = (cluster.target().token.expose().to_owned(), "the-idempotency-key");
+    let api = Api::of(&cluster, "server-1");
+    let new = r#"{"name": "ci", "role": "admin"}"#;
+    let made = api.header("idempotency-key", key).expect(200, "POST /v1/tokens", new).await;
+    let made = made["token"].as_str().unwrap();
+    let backup = cluster.client().snapshot().await.unwrap();
+    let backup = String::from_utf8_lossy(&backup);
+    assert!(backup.contains("PRIVATE KEY"), "the search sees what the backup holds");
+    assert!([&admin, key, made].iter().all(|text| !backup.contains(text)));
+    // Knowing the key and the request is not enough either.
+    let repeat = api.token(made).header("idempotency-key", key).call("POST /v1/tokens", new).await;
+    assert!(!repeat.body.to_string().contains(made), "{repeat:?}");
+
+    cluster.kill("server-1").unwrap();
+    let recovered = common::run_offline(&cluster, "server-1", &["--recover", "--new-authority"]);
+    assert!(recovered.status.success(), "{recovered:?}");
+    std::fs::remove_file(cluster.dir().join("join-tokens/server-1")).unwrap();
+    cluster.restart("server-1").unwrap();
+    api.token(made).until(401, "GET /v1/jobs", "").await;
+}

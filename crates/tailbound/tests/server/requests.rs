@@ -145,3 +145,16 @@ async fn a_stopped_job_matches_no_version_but_0() {
     assert_eq!(job_names(&api).await, [""; 0]);
     api.header("if-match", "0").expect(200, "PUT /v1/jobs/web", SERVICE).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_openapi_document_has_what_client_generators_need() {
+    let cluster = hollow_cluster(1, 1).await;
+    let document = Api::of(&cluster, "server-1").expect(200, "GET /v1/openapi.json", "").await;
+    let paths = document["paths"].as_object().unwrap().values();
+    let operations = Vec::from_iter(paths.flat_map(|path| path.as_object().unwrap().values()));
+    let ids = operations.iter().map(|it| it["operationId"].as_str().unwrap());
+    let ids = std::collections::BTreeSet::from_iter(ids);
+    assert!(ids.len() == operations.len() && ids.contains("put_job"), "{ids:?}");
+    assert!(!document.to_string().contains(r#""schema":true"#));
+    assert!(document["components"]["schemas"]["JobFile"]["anyOf"].is_null());
+}

@@ -4,22 +4,16 @@ use std::{fs, io};
 
 use serde_json::json;
 use tailbound_devcluster::{Cluster, Config};
-use tailbound_transport::{DataDir, Identity, Role, connect};
+use tailbound_transport::{Identity, Role, connect};
 
-use crate::{common, common::run_offline, hollow_cluster, http::Api, ranked_servers};
+use crate::{
+    common::{self, copy_identity, run_offline},
+    hollow_cluster,
+    http::Api,
+    ranked_servers,
+};
 
 const JOB: &str = r#"{"command": ["sleep", "600"], "class": "reserved", "cpu": 0.1}"#;
-
-/// A copy of a running node's key and certificate.
-pub fn copy_identity(cluster: &Cluster, node: &str, role: Role) -> Identity {
-    let copy = tempfile::tempdir().unwrap();
-    let dir = DataDir::lock(copy.path(), role).unwrap();
-    fs::create_dir_all(copy.path().join("tls")).unwrap();
-    for file in ["tls/node.key", "tls/node.crt", "tls/ca.crt"] {
-        fs::copy(cluster.node(node).data_dir.join(file), copy.path().join(file)).unwrap();
-    }
-    Identity::load(&dir).unwrap().unwrap()
-}
 
 /// Calls the port that `node` was given with `flag`.
 async fn call(cluster: &Cluster, caller: &Identity, node: &str, flag: &str) -> io::Result<()> {

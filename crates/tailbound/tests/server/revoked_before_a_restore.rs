@@ -6,10 +6,10 @@ use tailbound_devcluster::{Cluster, Config};
 use tailbound_transport::Role;
 
 use crate::{
-    common::{self, eventually, run_offline},
+    common::{self, copy_identity, eventually, run_offline},
     hollow_cluster,
     http::Api,
-    revocation::{copy_identity, enrol_again, until_refused},
+    revocation::{enrol_again, until_refused},
 };
 
 /// Makes an admin token, and gives a client that has it.
@@ -30,7 +30,7 @@ async fn back_up(cluster: &Cluster) {
 /// Returns what it printed.
 fn restore(cluster: &mut Cluster) -> String {
     let backup = cluster.dir().join("backup").display().to_string();
-    let restored = run_offline(cluster, "server-1", &["--restore", &backup]);
+    let restored = run_offline(cluster, "server-1", &["--restore", &backup, "--keep-authority"]);
     assert!(restored.status.success(), "{restored:?}");
     cluster.restart("server-1").unwrap();
     String::from_utf8(restored.stdout).unwrap()
@@ -62,15 +62,62 @@ async fn a_restarted_relay_tells_a_restored_cluster_what_was_revoked() {
     assert!(said.contains("kept, leaked") && said.contains("relay-1, relay-2"), "{said}");
     cluster.restart("relay-1").unwrap();
     leaked.until(401, "GET /v1/jobs", "").await;
-    kept.until(200, "GET /v1/jobs", "").await;
     until_refused(&cluster, &relay, "server-1", "--feed").await;
     until_refused(&cluster, &host, "server-1", "--feed").await;
     until_refused(&cluster, &host, "relay-1", "--listen").await;
+
+    // The list does not say whether relay-2 was retired, or only changed its key.
+    kept.expect(401, "GET /v1/jobs", "").await;
+    let admin = fs::read_to_string(cluster.node("server-1").data_dir.join("admin.token")).unwrap();
+    let retired = r#"{"role": "relay", "name": "relay-2"}"#;
+    api.token(admin.trim()).until(200, "POST /v1/revocations", retired).await;
+    kept.until(200, "GET /v1/jobs", "").await;
+    leaked.expect(401, "GET /v1/jobs", "").await;
 
     enrol_again(&mut cluster, &api, Role::Agent, "host-1").await;
     let job = r#"{"command": ["sleep", "600"], "class": "reserved", "cpu": 0.1}"#;
     api.until(200, "PUT /v1/jobs/web", job).await;
     common::ready_tasks(&cluster, "web", 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_token_of_a_backup_works_until_the_last_relay_has_said_what_was_revoked() {
+    let mut cluster = common::start(Config { relays: 2, ..common::small_config(1) }).await;
+    let api = Api::of(&cluster, "server-1");
+    let leaked = new_admin(&api, "leaked").await;
+    back_up(&cluster).await;
+    // Its list lacks the revocation.
+    cluster.kill("relay-1").unwrap();
+    api.expect(200, "DELETE /v1/tokens/leaked", "").await;
+    api.expect(200, "POST /v1/revocations", r#"{"role": "relay", "name": "last"}"#).await;
+    until_stored(&cluster, "relay-2", "relay/last").await;
+    cluster.kill("relay-2").unwrap();
+    cluster.wipe("server-1").unwrap();
+
+    let backup = cluster.dir().join("backup").display().to_string();
+    let undecided = run_offline(&cluster, "server-1", &["--restore", &backup]);
+    let said = String::from_utf8_lossy(&undecided.stderr);
+    assert!(!undecided.status.success() && said.contains("--keep-authority"), "{said}");
+    restore(&mut cluster);
+    cluster.restart("relay-1").unwrap();
+    let admin = fs::read_to_string(cluster.node("server-1").data_dir.join("admin.token")).unwrap();
+    let admin = api.token(admin.trim());
+    eventually("the first relay's list", async || {
+        assert_ne!(leaked.call("GET /v1/jobs", "").await.status, 200);
+        admin
+            .until(200, "GET /v1/events", "")
+            .await
+            .to_string()
+            .contains("relay-1 has said")
+            .then_some(())
+    })
+    .await;
+    leaked.expect(401, "GET /v1/jobs", "").await;
+    api.expect(401, "GET /v1/jobs", "").await;
+
+    cluster.restart("relay-2").unwrap();
+    api.until(200, "GET /v1/jobs", "").await;
+    leaked.expect(401, "GET /v1/jobs", "").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -94,8 +141,11 @@ async fn a_restore_keeps_what_its_folder_knows_even_if_no_admin_token_is_left() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_removed_servers_folder_makes_no_rescue_token_and_a_members_does() {
-    let cluster = hollow_cluster(3, 1).await;
+    let mut cluster = hollow_cluster(3, 1).await;
     let api = Api::of(&cluster, "server-1");
+    // A server that runs would erase its folder.
+    rescuer(&cluster, &api, "server-3").expect(200, "GET /v1/tokens", "").await;
+    cluster.kill("server-3").unwrap();
     api.until(200, "DELETE /v1/cluster/members/server-3", "").await;
     let works = async || {
         let answer = rescuer(&cluster, &api, "server-2").call("GET /v1/tokens", "").await;

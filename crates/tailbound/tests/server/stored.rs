@@ -63,12 +63,30 @@ fn serve(stored: &Path, folder: &str, first: &[&str]) -> (Child, [TcpSocket; 3],
 
 async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
     let (_server, _ports, api) = serve(stored, folder, first);
+    if first.contains(&"--restore") {
+        // No relay is left to say which tokens were revoked.
+        let admin = fs::read_to_string(stored.join(folder).join("admin.token")).unwrap();
+        api.token(admin.trim()).until(200, "POST /v1/cluster/resume-tokens", "").await;
+        let tokens = api.get("/v1/tokens").await;
+        let names =
+            tokens["tokens"].as_array().unwrap().iter().filter_map(|it| it["name"].as_str());
+        let new = Vec::from_iter(names.filter(|name| name.starts_with("restore-")));
+        api.expect(200, &format!("DELETE /v1/tokens/{}", new[0]), "").await;
+    }
     let mut answers: Value =
         serde_json::from_slice(&fs::read(stored.join("answers.json")).unwrap()).unwrap();
     // After a restore a host is drained only once it has reported, and none runs here.
     for host in answers["/v1/hosts"]["hosts"].as_array_mut().unwrap() {
         if host["state"] == "drained" && !first.is_empty() {
             host["state"] = "draining".into();
+        }
+    }
+    // A restore also holds every volume that is in use, until an operator resumes.
+    let is_resumed = answers.get("/v1/volumes").is_some_and(|it| it["awaits_resume"] == false);
+    if !first.is_empty() && is_resumed {
+        answers["/v1/volumes"]["awaits_resume"] = true.into();
+        for volume in answers["/v1/volumes"]["volumes"].as_array_mut().unwrap() {
+            volume["held"] = (volume["state"] == "in_use").into();
         }
     }
     for (path, then) in answers.as_object().unwrap() {
@@ -94,7 +112,8 @@ async fn every_stored_folder_and_backup_opens_whole() {
         assert!(copy.unwrap().success());
         assert_opens_whole(stored.path(), "data", &[]).await;
         assert_opens_whole(stored.path(), "recovered", &["--recover"]).await;
-        assert_opens_whole(stored.path(), "restored", &["--restore", "backup"]).await;
+        assert_opens_whole(stored.path(), "restored", &["--restore", "backup", "--keep-authority"])
+            .await;
     }
 }
 

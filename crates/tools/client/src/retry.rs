@@ -9,6 +9,8 @@ use crate::Error;
 const QUORUM_PATIENCE: Duration = Duration::from_millis(2_500);
 /// An unknown outcome is worth more effort: it leaves the caller with work to do.
 const UNKNOWN_PATIENCE: Duration = Duration::from_secs(20);
+/// Spans several of the pauses that an overloaded server asks for.
+const OVERLOAD_PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 /// The rejections that come before the key is looked up, and that an earlier try may not have met.
 const BEFORE_THE_KEY: [u16; 3] = [401, 403, 408];
@@ -19,6 +21,8 @@ pub(crate) enum Failure {
     Unreachable(String),
     /// The server said that this attempt will never be applied, but another might be.
     Declined(String),
+    /// As `Declined`, by a server that wants to be left alone for a while.
+    Overloaded { cause: String, pause: Duration },
     /// The request may have arrived, and nothing says what became of it.
     Unanswered(String),
     /// The request itself is at fault, or admission refused it.
@@ -37,6 +41,8 @@ pub(crate) struct Attempts {
     made: usize,
     reached_any: bool,
     in_doubt: bool,
+    /// The longest that any server has asked for.
+    asked_pause: Option<Duration>,
     causes: BTreeMap<String, String>,
 }
 
@@ -51,6 +57,7 @@ impl Attempts {
             made: 0,
             reached_any: false,
             in_doubt: false,
+            asked_pause: None,
             causes,
         }
     }
@@ -78,6 +85,10 @@ impl Attempts {
             Failure::Rejected { error, .. } => {
                 format!("an attempt went unanswered, and its repeat got: {}", error.message)
             }
+            Failure::Overloaded { cause, pause } => {
+                self.asked_pause = self.asked_pause.max(Some(pause.min(OVERLOAD_PATIENCE)));
+                cause
+            }
             Failure::Unreachable(cause) | Failure::Declined(cause) | Failure::Unanswered(cause) => {
                 cause
             }
@@ -86,13 +97,17 @@ impl Attempts {
 
         let patience = match (self.in_doubt, self.reached_any) {
             (true, _) => UNKNOWN_PATIENCE,
+            (false, true) if self.asked_pause.is_some() => OVERLOAD_PATIENCE,
             (false, true) => QUORUM_PATIENCE,
             (false, false) => Duration::ZERO,
         };
         if is_final || (self.made >= self.round && elapsed >= patience) {
             return Err(self.give_up());
         }
-        Ok(if self.made.is_multiple_of(self.round) { PAUSE_BETWEEN_ROUNDS } else { Duration::ZERO })
+        // Clients that were refused together must not come back together.
+        let spread = |pause: Duration| pause.mul_f64(rand::random_range(1.0..1.5));
+        let pause = self.asked_pause.map_or(PAUSE_BETWEEN_ROUNDS, spread);
+        Ok(if self.made.is_multiple_of(self.round) { pause } else { Duration::ZERO })
     }
 
     fn give_up(&self) -> Error {
@@ -128,6 +143,17 @@ mod tests {
         let mut attempts = write(2);
         assert!(attempts.record("a", declined(), LATE).is_ok());
         assert!(matches!(attempts.record("b", declined(), LATE), Err(Error::Unavailable(_))));
+    }
+
+    #[test]
+    fn overloaded_servers_are_each_tried_and_then_left_alone_for_as_long_as_they_ask() {
+        let (mut attempts, pause) = (write(2), Duration::from_secs(2));
+        let mut refused = |server, elapsed| {
+            attempts.record(server, Failure::Overloaded { cause: "full".into(), pause }, elapsed)
+        };
+        assert_eq!(refused("a", QUORUM_PATIENCE).unwrap(), Duration::ZERO);
+        assert!(refused("b", QUORUM_PATIENCE).unwrap() >= pause);
+        assert!(matches!(refused("a", LATE), Err(Error::Unavailable(_))));
     }
 
     #[test]

@@ -6,13 +6,15 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, header::IF_MATCH};
 use serde::de::DeserializeOwned;
 use tailbound_api::{
-    Applied, Capacity, CapacityQuery, Cluster, Committed, Endpoints, EventList, EventQuery, Fleet,
-    Health, Host, HostList, HostUsage, IssuedToken, Job, JobList, JobSummary, Latency,
-    LatencyQuery, LogQuery, Logs, NewJoinToken, NewRevocation, NewSecret, NewToken, PageQuery,
-    Plan, Report, ReportQuery, Scale, SecretList, TokenList, VolumeAbandonment, VolumeList,
-    VolumeMove, VolumeQuery, VolumeRemoval, VolumeResumption, WatchQuery, Why, WhyQuery, Window,
+    Applied, Capacity, CapacityQuery, Cluster, Committed, Endpoints, EventList, EventQuery, Exec,
+    ExecInput, ExecOutput, ExecRead, ExecTaken, Fleet, Health, Host, HostList, HostUsage,
+    IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery, Logs, NewExec,
+    NewJoinToken, NewRevocation, NewSecret, NewToken, PageQuery, Plan, Plans, Report, ReportQuery,
+    RollbackQuery, RunQuery, Scale, SecretList, TaskQuery, TeamList, TeamSettings, TokenList,
+    UsageQuery, UsageReport, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval,
+    VolumeResumption, WatchQuery, Why, WhyQuery, Window,
 };
-use tailbound_model::{JobName, JobSpec, Secret};
+use tailbound_model::{JobKey, JobSpec, Secret};
 
 use crate::{Client, Error, send::ANSWER_TIMEOUT};
 
@@ -42,11 +44,17 @@ impl Client {
         self.read(Method::POST, &path, |request| request.json(&body)).await
     }
 
+    /// What applying these jobs in a row would do. Each is a job file's JSON.
+    pub async fn plan_together(&self, jobs: &[serde_json::Value]) -> Result<Plans, Error> {
+        let body = serde_json::json!({ "jobs": jobs });
+        self.read(Method::POST, &["plan"], |request| request.json(&body)).await
+    }
+
     /// Starts a new run of a batch job, even if it is unchanged.
-    pub async fn run(&self, spec: &JobSpec) -> Result<Applied, Error> {
+    pub async fn run(&self, spec: &JobSpec, query: RunQuery) -> Result<Applied, Error> {
         let body = tailbound_jobfile::to_json(spec);
         let path = ["jobs", spec.name.as_str(), "run"];
-        self.write(Method::POST, &path, |request| request.json(&body)).await
+        self.write(Method::POST, &path, |request| request.query(&query).json(&body)).await
     }
 
     /// Stops a job.
@@ -65,9 +73,20 @@ impl Client {
         self.post(&["jobs", job, "restart"]).await
     }
 
-    /// Deploys the last good version before the present one again.
-    pub async fn rollback(&self, job: &str) -> Result<Applied, Error> {
-        self.post(&["jobs", job, "rollback"]).await
+    /// Deploys the good version `to` again, or else the last one of another program.
+    pub async fn rollback(&self, job: &str, to: Option<u32>) -> Result<Applied, Error> {
+        let query = RollbackQuery { to };
+        self.write(Method::POST, &["jobs", job, "rollback"], |request| request.query(&query)).await
+    }
+
+    /// Lets a service's canary replace the old version.
+    pub async fn promote(&self, job: &str) -> Result<Applied, Error> {
+        self.post(&["jobs", job, "promote"]).await
+    }
+
+    /// A job's versions, newest first.
+    pub async fn history(&self, job: &str) -> Result<tailbound_api::History, Error> {
+        self.get(&["jobs", job, "history"], NO_QUERY).await
     }
 
     /// Every job.
@@ -92,14 +111,37 @@ impl Client {
         .await
     }
 
-    /// A job with at most `tasks` of its tasks, in order of id.
+    /// A job with at most `tasks` of the tasks of its current run, in order of id.
     pub async fn job_head(&self, job: &str, tasks: usize) -> Result<Job, Error> {
-        self.get(&["jobs", job], &PageQuery { page: None, limit: Some(tasks) }).await
+        self.get(
+            &["jobs", job],
+            &TaskQuery { page: None, limit: Some(tasks), current_run: Some(true) },
+        )
+        .await
     }
 
     /// The reasons for a job's state.
     pub async fn why(&self, job: &str, query: WhyQuery) -> Result<Why, Error> {
         self.get(&["jobs", job, "why"], &query).await
+    }
+
+    /// A service's recent requests by route.
+    pub async fn routes(
+        &self,
+        job: &str,
+        query: tailbound_api::RouteQuery,
+    ) -> Result<tailbound_api::RouteList, Error> {
+        self.get(&["jobs", job, "routes"], &query).await
+    }
+
+    /// What each of a job's tasks uses.
+    pub async fn job_usage(&self, job: &str) -> Result<tailbound_api::JobUsage, Error> {
+        self.pages(
+            &["jobs", job, "usage"],
+            |all: &mut tailbound_api::JobUsage| &mut all.next,
+            |all, more| all.tasks.extend(more.tasks),
+        )
+        .await
     }
 
     /// The rate that a service can be promised.
@@ -210,10 +252,41 @@ impl Client {
         self.delete(&["cluster", "members", server]).await
     }
 
+    /// Says that a removed server's disk is erased or destroyed.
+    pub async fn member_erased(&self, server: &str) -> Result<Committed, Error> {
+        self.post(&["cluster", "members", server, "erased"]).await
+    }
+
+    /// Changes how many servers the cluster is meant to have.
+    pub async fn expect_servers(&self, servers: std::num::NonZeroU32) -> Result<Committed, Error> {
+        let body = tailbound_api::Expectation { servers };
+        self.write(Method::POST, &["cluster", "expect"], |request| request.json(&body)).await
+    }
+
     /// A backup of the replicated state.
     pub async fn snapshot(&self) -> Result<Bytes, Error> {
         let complete = |request: RequestBuilder| request.timeout(SNAPSHOT_TIMEOUT);
         self.send(Method::GET, &["cluster", "snapshot"], None, complete, Ok).await
+    }
+}
+
+/// Commands inside tasks.
+impl Client {
+    /// Starts one.
+    pub async fn exec(&self, job: &str, wanted: &NewExec) -> Result<Exec, Error> {
+        self.write(Method::POST, &["jobs", job, "exec"], |request| request.json(wanted)).await
+    }
+
+    /// Gives it input, or a signal.
+    pub async fn exec_input(&self, job: &str, input: &ExecInput) -> Result<ExecTaken, Error> {
+        self.read(Method::POST, &["jobs", job, "exec", "input"], |request| request.json(input))
+            .await
+    }
+
+    /// Waits a little for its output.
+    pub async fn exec_output(&self, job: &str, read: &ExecRead) -> Result<ExecOutput, Error> {
+        self.read(Method::POST, &["jobs", job, "exec", "output"], |request| request.json(read))
+            .await
     }
 }
 
@@ -232,6 +305,11 @@ impl Client {
     /// Revokes an API token.
     pub async fn revoke_token(&self, name: &str) -> Result<Committed, Error> {
         self.delete(&["tokens", name]).await
+    }
+
+    /// Lets a restored backup's API tokens work, though a relay has not said which were revoked.
+    pub async fn resume_tokens(&self) -> Result<Committed, Error> {
+        self.post(&["cluster", "resume-tokens"]).await
     }
 
     /// Issues a token with which a node joins. The cluster records nothing, so it is not a write.
@@ -261,10 +339,33 @@ impl Client {
     }
 }
 
+/// Teams.
+impl Client {
+    /// The teams that the token may see.
+    pub async fn teams(&self) -> Result<TeamList, Error> {
+        self.get(&["teams"], NO_QUERY).await
+    }
+
+    /// What those teams used, over a period.
+    pub async fn usage(&self, query: UsageQuery) -> Result<UsageReport, Error> {
+        self.get(&["usage"], &query).await
+    }
+
+    /// Makes a team, or changes its limits.
+    pub async fn set_team(&self, team: &str, settings: TeamSettings) -> Result<Committed, Error> {
+        self.write(Method::PUT, &["teams", team], |request| request.json(&settings)).await
+    }
+
+    /// Removes a team that owns nothing.
+    pub async fn remove_team(&self, team: &str) -> Result<Committed, Error> {
+        self.delete(&["teams", team]).await
+    }
+}
+
 /// Volumes.
 impl Client {
     /// The volumes of one job, or of all.
-    pub async fn volumes(&self, job: Option<JobName>) -> Result<VolumeList, Error> {
+    pub async fn volumes(&self, job: Option<JobKey>) -> Result<VolumeList, Error> {
         let mut query = VolumeQuery { job, page: None, limit: PAGE };
         let mut volumes = Vec::new();
         loop {

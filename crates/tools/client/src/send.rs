@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use reqwest::{
     Method, RequestBuilder, StatusCode, Url,
-    header::{AUTHORIZATION, HeaderMap, HeaderValue},
+    header::{AUTHORIZATION, HeaderMap, HeaderValue, RETRY_AFTER},
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tailbound_api::{EPOCH, ErrorBody, Health, IDEMPOTENCY_KEY};
@@ -39,6 +39,7 @@ pub struct Client {
     key: Option<String>,
     repeating: bool,
     single_attempt: bool,
+    team: Option<String>,
 }
 
 impl Client {
@@ -64,7 +65,13 @@ impl Client {
             key: None,
             repeating: false,
             single_attempt: false,
+            team: None,
         })
+    }
+
+    /// An idempotency key that nothing has used.
+    pub fn new_key() -> String {
+        format!("{:032x}", rand::random::<u128>())
     }
 
     /// A client whose writes carry `key`, which nothing has used yet, in place of a random one.
@@ -81,6 +88,11 @@ impl Client {
     /// A client that reports the first failure. Its next request goes to the next server.
     pub fn single_attempt(&self) -> Self {
         Self { single_attempt: true, ..self.clone() }
+    }
+
+    /// A client whose requests are about `team`, or with `None` about the token's own.
+    pub fn in_team(&self, team: Option<&str>) -> Self {
+        Self { team: team.map(Into::into), ..self.clone() }
     }
 
     /// The server that answered last.
@@ -116,7 +128,7 @@ impl Client {
         path: &[&str],
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<T, Error> {
-        let key = self.key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let key = self.key.clone().unwrap_or_else(Self::new_key);
         let complete = |request: RequestBuilder| complete(request.header(IDEMPOTENCY_KEY, &key));
         self.send(method, path, Some(&key), complete, |body| serde_json::from_slice(&body)).await
     }
@@ -165,7 +177,14 @@ impl Client {
 
     fn url(&self, position: usize, path: &[&str]) -> Url {
         let mut url = self.servers[position].clone();
+        // Some proxies decode a slash in a path, so the team of `TEAM/NAME` goes in the query.
+        let named = path.iter().find_map(|part| Some(part.split_once('/')?.0));
+        let team = named.or(self.team.as_deref()).filter(|_| path != ["health"]);
+        let path = path.iter().map(|part| part.split_once('/').map_or(*part, |(_, name)| name));
         url.path_segments_mut().expect("an HTTP URL").pop_if_empty().push("v1").extend(path);
+        if let Some(team) = team {
+            url.query_pairs_mut().append_pair("team", team);
+        }
         url
     }
 
@@ -203,9 +222,9 @@ impl Client {
     async fn attempt(&self, request: reqwest::Request) -> Result<Bytes, Failure> {
         let response = self.http.execute(request).await.map_err(|cause| broken(&cause))?;
         let status = response.status();
-        if let Some(epoch) =
-            response.headers().get(EPOCH).and_then(|it| it.to_str().ok()?.parse().ok())
-        {
+        let number = |name: &str| response.headers().get(name)?.to_str().ok()?.parse().ok();
+        let pause = Duration::from_secs(number(RETRY_AFTER.as_str()).unwrap_or(1));
+        if let Some(epoch) = number(EPOCH) {
             self.epoch.store(epoch, Ordering::Relaxed);
         }
         let body = response.bytes().await.map_err(|cause| broken(&cause))?;
@@ -217,7 +236,10 @@ impl Client {
             return Err(Failure::Unanswered(format!("{status}, not from Tailbound's API")));
         };
         Err(match status {
-            StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => {
+            StatusCode::SERVICE_UNAVAILABLE => Failure::Declined(error.message),
+            StatusCode::TOO_MANY_REQUESTS => Failure::Overloaded { cause: error.message, pause },
+            // After a restore this usually ends within seconds.
+            StatusCode::UNAUTHORIZED if error.code == "token_suspended" => {
                 Failure::Declined(error.message)
             }
             _ if status.is_client_error() => {

@@ -55,7 +55,7 @@ impl Cluster {
             orders.sweep()?;
         }
         let Orders { program, dir, nodes, .. } = orders;
-        let token = startup::found(&dir, &nodes[0]).await?;
+        let token = startup::found(&dir, &nodes[0], config.servers).await?;
         let manifest = Manifest { token, ca_cert: dir.join(startup::CA_FILE), nodes };
         let target = manifest.target()?;
         let mut cluster = Self {
@@ -159,6 +159,12 @@ impl Cluster {
     /// Ends a node with SIGKILL if it is running. An agent's tasks go on.
     pub fn kill(&mut self, name: &str) -> Result<()> {
         process::kill(&[self.node(name)])?;
+        self.kill_child(name)
+    }
+
+    /// The same for a node that nobody else can have started. It skips the search among all processes,
+    /// which waits for any that is starved while it maps memory.
+    pub fn kill_child(&mut self, name: &str) -> Result<()> {
         if let Some(mut child) = self.children.remove(name) {
             child.kill()?;
             child.wait()?;
@@ -170,8 +176,14 @@ impl Cluster {
     pub fn wipe(&mut self, name: &str) -> Result<()> {
         self.kill(name)?;
         let folder = &self.node(name).data_dir;
-        fs::remove_dir_all(folder).with_context(|| format!("removing {}", folder.display()))?;
-        Ok(fs::create_dir(folder)?)
+        // The folder itself may be a mount point.
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            let removed =
+                if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+            removed.with_context(|| format!("removing {}", path.display()))?;
+        }
+        Ok(())
     }
 
     /// The command line that the node's next start uses.
@@ -183,6 +195,12 @@ impl Cluster {
     /// Starts a node, killing it first if it runs. It does not wait for the node to be ready.
     pub fn restart(&mut self, name: &str) -> Result<()> {
         self.kill(name)?;
+        self.restart_child(name)
+    }
+
+    /// The same, with [`Self::kill_child`].
+    pub fn restart_child(&mut self, name: &str) -> Result<()> {
+        self.kill_child(name)?;
         self.spawn(name)?;
         self.manifest.write(&self.dir)
     }

@@ -17,6 +17,8 @@ pub struct Config {
     pub top_relays: usize,
     /// Named `host-1` and so on.
     pub hosts: usize,
+    /// Named `gateway-1` and so on.
+    pub gateways: usize,
     /// The CPUs of the first hosts, such as `0-3`. The other hosts share out what is left.
     pub host_cpus: Vec<String>,
     /// Simulated hosts, 5,000 to a process. The processes are `hollow`, `hollow-b` and so on.
@@ -32,6 +34,8 @@ pub struct Config {
 pub struct NodeOptions {
     /// A command that executes the node's, such as `nsenter --net=FILE`.
     pub prefix: Vec<String>,
+    /// Another build than the cluster's.
+    pub program: Option<PathBuf>,
     /// More flags.
     pub args: Vec<String>,
     /// The address that it listens on and is reached at, in place of loopback.
@@ -48,6 +52,7 @@ impl Config {
             relays: 2,
             top_relays: 0,
             hosts: 3,
+            gateways: 0,
             host_cpus: Vec::new(),
             hollow: 0,
             agent_args: Vec::new(),

@@ -39,6 +39,7 @@ pub(crate) fn check(config: &Config) -> Result<()> {
         config.host_cpus.len(),
         config.hosts
     );
+    ensure!(config.gateways <= MAX_PROCESSES, "--gateways must be at most {MAX_PROCESSES}");
     ensure!(config.hollow <= MAX_HOLLOW, "--hollow must be at most {MAX_HOLLOW}");
     host_cpus(config).map(drop)
 }
@@ -82,6 +83,16 @@ pub(crate) fn nodes(config: &Config, dir: &Path, ports: &mut Ports) -> Result<Ve
     }
 
     let relays = upstream.1;
+    for name in names("gateway", config.gateways) {
+        let (http, https) = (layout.address(&name, "http")?, layout.address(&name, "https")?);
+        let flags = vec![
+            ("--relays", relays.clone()),
+            ("--http", http.to_string()),
+            ("--https", https.to_string()),
+        ];
+        let node = layout.node_with_metrics(&name, Role::Gateway, flags)?;
+        nodes.push(Node { http: Some(http), https: Some(https), ..node });
+    }
     for (name, cpus) in names("host", config.hosts).iter().zip(host_cpus(config)?) {
         let advertise = layout.ip(name).to_string();
         let flags =
@@ -140,6 +151,7 @@ impl Layout<'_> {
             Role::Server => &["server"],
             Role::Relay => &["relay"],
             Role::Agent => &["agent"],
+            Role::Gateway => &["gateway"],
             Role::Hollow => &["lab", "hollow"],
         };
         let common = [
@@ -149,7 +161,7 @@ impl Layout<'_> {
             ("--join-token-file", text(&join_token_file(self.dir, name))?),
         ];
         let mut argv = options.prefix;
-        argv.push(text(&self.config.program)?);
+        argv.push(text(options.program.as_ref().unwrap_or(&self.config.program))?);
         argv.extend(command.iter().map(|word| word.to_string()));
         argv.extend(common.into_iter().chain(flags).flat_map(|(flag, value)| [flag.into(), value]));
         if role == Role::Agent {
@@ -157,7 +169,8 @@ impl Layout<'_> {
         }
         argv.extend(options.args);
         let log = self.dir.join(format!("{name}.log"));
-        Ok(Node { name: name.into(), role, pid: 0, argv, data_dir, log, api: None, metrics: None })
+        let (api, metrics, http, https) = Default::default();
+        Ok(Node { name: name.into(), role, pid: 0, argv, data_dir, log, api, metrics, http, https })
     }
 }
 

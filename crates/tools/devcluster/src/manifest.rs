@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
@@ -17,7 +18,7 @@ pub struct Manifest {
     pub token: Secret,
     /// The cluster's CA certificate.
     pub ca_cert: PathBuf,
-    /// Servers first, then relays, then hosts.
+    /// Servers first, then relays, then gateways, then hosts.
     pub nodes: Vec<Node>,
 }
 
@@ -42,6 +43,12 @@ pub struct Node {
     /// The URL of its Prometheus metrics.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics: Option<String>,
+    /// Where a gateway takes plain HTTP.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub http: Option<SocketAddr>,
+    /// Where a gateway takes HTTPS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub https: Option<SocketAddr>,
 }
 
 /// What a node is.
@@ -56,6 +63,8 @@ pub enum Role {
     Agent,
     /// A process that simulates hollow hosts.
     Hollow,
+    /// A gateway.
+    Gateway,
 }
 
 impl Manifest {

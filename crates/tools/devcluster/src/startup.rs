@@ -27,13 +27,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const JOIN_TOKEN_LIFE: Duration = Duration::from_secs(30 * 86_400);
 
 pub(crate) const CA_FILE: &str = "ca.pem";
+/// A server leaves it in its folder when it is removed.
+const REMOVED_FILE: &str = "removed";
 const TOKEN_FILE: &str = "admin.token";
 
 /// Founds the cluster on its first server unless that was done before, and gives the admin token.
-pub(crate) async fn found(dir: &Path, first: &Node) -> Result<Secret> {
+pub(crate) async fn found(dir: &Path, first: &Node, servers: usize) -> Result<Secret> {
     if !dir.join(TOKEN_FILE).exists() {
         let argv = process::instead_of_joining(first, &["--init-only"]);
         let mut command = tokio::process::Command::from(process::command(first, &argv)?);
+        command.env("TAILBOUND_EXPECT_SERVERS", servers.to_string());
         let status = command.kill_on_drop(true).status().await?;
         ensure!(status.success(), "founding the cluster failed:\n{}", process::log_tail(first));
         for file in [CA_FILE, TOKEN_FILE] {
@@ -53,6 +56,7 @@ pub(crate) async fn start_nodes(cluster: &mut Cluster, config: &Config) -> Resul
     // Tokens need a quorum of the servers that are members already.
     let members = nodes.iter().filter(|node| {
         node.role == Role::Server
+            && !node.data_dir.join(REMOVED_FILE).exists()
             && (node.name == nodes[0].name || join_token_file(&dir, &node.name).exists())
     });
     let members: Vec<&Node> = members.collect();
@@ -61,30 +65,49 @@ pub(crate) async fn start_nodes(cluster: &mut Cluster, config: &Config) -> Resul
         [founder] => cluster.spawn_as(&founder.name, &process::instead_of_joining(founder, &[]))?,
         _ => members.iter().try_for_each(|node| cluster.spawn(&node.name))?,
     }
-    wait(cluster, "a leader", async || Ok(client.cluster().await.map(drop)?)).await?;
-    for node in &nodes {
-        issue_join_token(cluster.client(), &dir, node).await?;
+    let issue_all = async || {
+        for node in &nodes {
+            issue_join_token(&client, &dir, node).await?;
+        }
+        Ok(())
+    };
+    let is_member = |node: &Node| members.iter().any(|member| member.name == node.name);
+    let newcomers = nodes.iter().filter(|node| node.role == Role::Server && !is_member(node));
+    // Until enough of them have joined, the cluster only issues tokens.
+    wait(cluster, "a leader", issue_all).await?;
+    for node in newcomers {
+        if node.data_dir.exists() {
+            cluster.wipe(&node.name)?;
+        }
+        cluster.spawn(&node.name)?;
     }
+    wait(cluster, "a majority of the servers", async || Ok(client.cluster().await.map(drop)?))
+        .await?;
     let (servers, hosts) = (cluster.client().cluster().await?, cluster.client().hosts().await?);
     for node in &nodes {
         // One that was removed or forgotten holds a revoked certificate, so it enrols afresh.
-        // Nothing lists the revoked relays, and a relay has nothing to lose.
+        // Nothing lists the revoked relays and gateways, which have nothing to lose.
         let is_known = match node.role {
+            Role::Server if !is_member(node) => continue,
             Role::Server => servers.members.iter().any(|it| it.name.as_str() == node.name),
             Role::Agent => hosts.hosts.iter().any(|it| it.name.as_str() == node.name),
-            Role::Relay => false,
+            Role::Relay | Role::Gateway => false,
             Role::Hollow => true,
         };
-        if !is_known && node.data_dir.join("tls").exists() {
+        if !is_known && (node.role == Role::Server || node.data_dir.join("tls").exists()) {
             cluster.wipe(&node.name)?;
         }
-        if !is_known || !members.iter().any(|member| member.name == node.name) {
+        if !is_known || !is_member(node) {
             cluster.spawn(&node.name)?;
         }
     }
     wait(cluster, "the servers to join", async || servers_vote(&client, config.servers).await)
         .await?;
     let leader = cluster.client_of(&cluster.leader().await?);
+    for node in nodes.iter().filter(|node| node.role == Role::Gateway) {
+        let has_routes = async || Ok(fs::metadata(node.data_dir.join("routes")).map(drop)?);
+        wait(cluster, "the gateways to get their routes", has_routes).await?;
+    }
     wait(cluster, "the hosts to report", async || hosts_report(&leader, config).await).await
 }
 
@@ -93,14 +116,19 @@ async fn issue_join_token(client: &Client, dir: &Path, node: &Node) -> Result<()
         Role::Server => (NodeRole::Server, node.name.clone()),
         Role::Relay => (NodeRole::Relay, node.name.clone()),
         Role::Agent => (NodeRole::Agent, node.name.clone()),
+        Role::Gateway => (NodeRole::Gateway, node.name.clone()),
         Role::Hollow => (NodeRole::Agent, format!("{HOLLOW}-*")),
     };
+    // All of a local cluster's jobs are one person's.
+    let (key, value) = tailbound_wire::SECRETS_WITHOUT_ROOT;
+    let permit = (node.role == Role::Agent && !rustix::process::geteuid().is_root())
+        .then(|| (key.into(), value.into()));
     let ttl_seconds = Some(JOIN_TOKEN_LIFE.as_secs());
     let issued = client
         .create_join_token(&NewJoinToken {
             role,
             name: Some(name),
-            labels: Default::default(),
+            labels: permit.into_iter().collect(),
             ttl_seconds,
         })
         .await?;

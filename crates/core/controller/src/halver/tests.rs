@@ -1,3 +1,5 @@
+mod harried;
+
 use super::*;
 
 const RATE: Use = Use { cpu: 0.0, disk: 6.5e6, network: 0.0 };
@@ -103,6 +105,23 @@ fn so_is_one_that_does_so_before_it_was_ever_seen_to_burst() {
 }
 
 #[test]
+fn even_that_one_is_halved_since_the_breach_began() {
+    for ticks in 0..100 {
+        let mut job = Steady { catches_up: 1.0, speed: 1.3, every: 1, backlog: 0.0, ticks: 0 };
+        let mut halver = Halver::default();
+        job.run(&mut halver, 60);
+        halver.set(true);
+        let mut work = job.run(&mut halver, ticks);
+        job.speed = 1e6;
+        work.extend(job.run(&mut halver, 50));
+        for ticks in 50..work.len() {
+            let kept = work[..ticks].iter().sum::<f64>() / (0.1 * ticks as f64);
+            assert!(kept <= 0.5, "it kept {kept} of the first {ticks} ticks");
+        }
+    }
+}
+
+#[test]
 fn one_that_makes_up_for_any_wait_in_one_call_stays_frozen_until_the_floor_lifts() {
     for catches_up in [6.0, 15.0, 1e9] {
         let mut job = Steady { catches_up, speed: 1e6, every: 1, backlog: 0.0, ticks: 0 };
@@ -167,6 +186,19 @@ fn no_handover_lets_it_through_sooner() {
         }
         assert!(work <= ticks as f64 / 2.0, "{job:?} did {work} of {ticks} s");
     }
+}
+
+#[test]
+fn nor_does_one_that_cuts_its_trial_short() {
+    let mut job = Steady { catches_up: 1.0, speed: 1e6, every: 1, backlog: 0.0, ticks: 0 };
+    let (mut halver, mut work) = (Halver::default(), Vec::new());
+    for _ in 0..20 {
+        halver = halver.unthrottled().map(Halver::knowing).unwrap_or_default();
+        halver.set(true);
+        work.extend(job.run(&mut halver, 6));
+    }
+    let most = most_of_any_5_seconds(&work);
+    assert!(most <= 0.5, "it kept {most}");
 }
 
 #[test]

@@ -80,6 +80,18 @@ impl Victim {
         caps
     }
 
+    /// What a service has borne of paced writes says nothing of other disk use, which rises by its own steps.
+    pub fn unpaced_steps(&self, id: JobId, host: &Host) -> Vec<Cap> {
+        let waits = self.exposed.contains(&Resource::Disk);
+        let cap = |(&job, it): (&JobId, &Job)| {
+            let (cause, harmful) = ((Some(job), Resource::Disk), it.free(Resource::Disk));
+            let (rate, basis) =
+                (LIGHT.max(BOTTOM.disk * of(&self.steps, cause)), Basis::Experiment);
+            Cap { rate, least: LIGHT, cause, victim: id, basis, confidence: 0.0, harmful }
+        };
+        host.jobs.iter().filter(|(_, job)| waits && !job.is_paced()).map(cap).collect()
+    }
+
     /// The caps for the curb of one of this service's tasks. Batch work could have these `cores`.
     pub fn curbs(
         &self,

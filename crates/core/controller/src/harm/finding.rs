@@ -63,7 +63,7 @@ impl Victim {
         let confidence = answers.filter(|it| it.0.0 == job).map(|it| it.1).sum::<f64>().min(1.0);
         // Each alarm makes it dearer to wait for certainty, and so does a service that waits for the
         // resource. Not so if all work would pay for an error, or it would bring a longer term.
-        let (is_known, waits) = (self.findings.contains_key(&cause), self.exposed.contains(&it));
+        let (is_known, waits) = (self.findings.contains_key(&cause), self.is_at_risk(it));
         let times = match waits {
             true => f64::MAX,
             false if cause == ALL_CPU || is_known || samples > TURNS.1 => 1.0,

@@ -68,6 +68,8 @@ impl Host<'_> {
 pub(crate) struct Search {
     /// Whether the kernel can hold a job to a network rate.
     pub shaped: bool,
+    /// Whether any job has written through paced writeback.
+    has_paced: bool,
     policy: Policy,
     /// The seconds of all batch work that experiments may yet cost.
     credit: f64,
@@ -84,8 +86,8 @@ pub(crate) struct Search {
 impl Search {
     pub fn new(policy: Policy) -> Self {
         let (cores, watches, victims, caps, reprieve, reports) = Default::default();
-        let (shaped, credit) = (true, policy.debt / 4.0);
-        Self { shaped, credit, policy, cores, watches, victims, caps, reprieve, reports }
+        let (shaped, has_paced, credit) = (true, false, policy.debt / 4.0);
+        Self { shaped, has_paced, credit, policy, cores, watches, victims, caps, reprieve, reports }
     }
 
     /// Leaves out the requests that end before `time`.
@@ -140,7 +142,9 @@ impl Search {
                 // A second alarm in a row is worth a deeper debt, and any debt if it is severe.
                 let worth = if seen.tail > policy.severe { 1.0 } else { policy.risk };
                 let blame = blame.max(worth * f64::from(again));
-                if now >= victim.excused && policy.affords(self.credit, blame) {
+                // Waiting for credit saves nothing while alarms keep the floor on.
+                let is_stuck = again && watch.is_stuck(policy, now);
+                if now >= victim.excused && (is_stuck || policy.affords(self.credit, blame)) {
                     watch.freeze(now);
                 }
             } else if victim.conclude(policy, now, &host.loads(false, Job::free)).is_some() {
@@ -184,9 +188,13 @@ impl Search {
             }));
         }
         let free = host.loads(false, Job::free);
+        self.has_paced |= host.jobs.values().any(Job::is_paced);
         for (&id, victim) in &self.victims {
             if now.since(victim.observed).as_secs_f64() < policy.spell {
                 caps.extend(victim.caps(policy, id, (now, self.credit), &free));
+                if self.has_paced {
+                    caps.extend(victim.unpaced_steps(id, host));
+                }
             }
         }
         let is_reprieved = self.reprieve.is_on;

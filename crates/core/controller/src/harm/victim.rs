@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use tailbound_model::{Mono, Resource};
 
 use super::{Belief, Cause, Finding, Host, Loads, Observation, Policy, Trouble, of};
-use crate::{job::KNOBS, service::Service};
+use crate::{
+    job::{Job, KNOBS},
+    service::Service,
+};
 
 #[derive(Debug, Default)]
 pub(super) struct Victim {
@@ -14,6 +17,8 @@ pub(super) struct Victim {
     pub findings: BTreeMap<Cause, Finding>,
     /// The resources that it is seen to wait for.
     pub exposed: Vec<Resource>,
+    /// Whether the disk's latest heavy users all had their writeback paced.
+    is_shielded: bool,
     /// What each cause may use next, while it is in doubt.
     pub steps: Loads,
     /// Until when its trouble is its own, since that went on with every job frozen.
@@ -35,6 +40,11 @@ impl Victim {
     pub fn meet(&mut self, policy: &Policy, host: &Host, service: &Service) {
         self.findings.retain(|_, it| host.now.since(it.until).as_secs_f64() < policy.memory);
         self.exposed = KNOBS.into_iter().filter(|&it| service.waits_for(it)).collect();
+        let heavy = host.jobs.values().filter(|job| !job.is_light(Resource::Disk));
+        let are_paced = heavy.map(Job::is_paced).min().unwrap_or(self.is_shielded);
+        if !std::mem::replace(&mut self.is_shielded, are_paced) && are_paced {
+            self.belief.forget(|cause| cause.1 == Resource::Disk);
+        }
         for it in KNOBS {
             let users = host.jobs.iter().filter(|&(&id, job)| {
                 job.free(it) > 0.0 || self.findings.contains_key(&(Some(id), it))
@@ -42,7 +52,7 @@ impl Victim {
             let users: Vec<_> = users.map(|(&id, _)| Some(id)).collect();
             let culprits = self.findings.keys().filter(|key| key.1 == it && key.0.is_some());
             let lessons = policy.lesson * culprits.take(3).count() as f64;
-            let prior = if service.waits_for(it) { policy.exposed } else { policy.prior };
+            let prior = if self.is_at_risk(it) { policy.exposed } else { policy.prior };
             // The more jobs there are, the less likely each is to be the one.
             let each = (users.len() as f64).powf(-0.5);
             let total = (service.waits_for(it) || !users.is_empty()).then_some(None);
@@ -53,6 +63,11 @@ impl Victim {
                 self.belief.suspect((job, it), odds.map(|odds| found.max(share * odds)));
             }
         }
+    }
+
+    /// Whether harm through a resource is to be expected: it waits for it, and nothing shields it.
+    pub fn is_at_risk(&self, resource: Resource) -> bool {
+        self.exposed.contains(&resource) && !(resource == Resource::Disk && self.is_shielded)
     }
 
     /// The probability that each cause at these loads brings trouble like the latest. Graded harm

@@ -35,12 +35,20 @@ pub(super) struct Watch {
     pub frozen: Option<(Mono, f64)>,
     /// When frozen jobs last ran for a moment, so that one could let go of a lock.
     pub nudged: Mono,
+    /// When it last had a sample with no alarm, unless a freeze has failed to help since.
+    calm: Option<Mono>,
     pub curb: Curb,
 }
 
 impl Watch {
     pub fn freeze(&mut self, now: Mono) {
         (self.frozen, self.since, self.nudged) = (Some((now, f64::MAX)), now, now - TICK);
+    }
+
+    /// Whether its alarms have gone on for longer than a freeze takes to show if they are its own.
+    pub fn is_stuck(&self, policy: &Policy, now: Mono) -> bool {
+        let verdict = policy.patience + policy.lag + policy.longest_sample;
+        self.calm.is_some_and(|it| now.since(it).as_secs_f64() > verdict)
     }
 
     /// Takes this tick's requests, and returns what there is to learn from.
@@ -84,6 +92,7 @@ impl Watch {
             let latency = sample.requests.quantile(Quantile(900_000)).filter(|_| is_new);
             seen.latency = latency.map(|it| it.as_secs_f64().max(1e-6));
         }
+        self.calm = if well { Some(now) } else { self.calm.filter(|_| !is_excuse) };
         self.alarm = alarm.then(|| (sample, self.alarm.is_some()));
         Some(seen)
     }

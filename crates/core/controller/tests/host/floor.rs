@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tailbound_controller::{Controller, Use};
+use tailbound_model::TaskId;
 use tailbound_wire::{NoticeKind, Throttle};
 
 use crate::world::{CPU, DISK, NETWORK, SERVICE, World};
@@ -121,6 +122,36 @@ fn a_job_that_starts_its_work_under_it_is_not_held_to_half_of_nothing() {
 }
 
 #[test]
+fn a_task_that_replaces_another_under_it_first_waits_for_what_that_one_used() {
+    let mut world = World::new(1, 1000.0);
+    let job = world.add(NETWORK, 0.0);
+    world.run(5.0);
+    world.delay = SLOW;
+    world.run(10.0);
+    world.job(job).appetite.network *= 1000.0;
+    while world.run(0.1)[&job] == 0.0 {}
+    world.finish(job);
+    world.run(1.0);
+    world.job(job).appetite = NETWORK;
+    let limits = world.controller.add_best_effort(world.now, TaskId(1), job);
+    world.limits.insert(job, limits);
+    assert_eq!(world.run(8.0)[&job], 0.0);
+    assert!(world.run(5.0)[&job] > 0.0);
+}
+
+#[test]
+fn a_sender_or_writer_that_comes_under_it_and_runs_flat_out_gets_its_share_in_the_end() {
+    let mut world = World::new(1, 1000.0);
+    world.delay = SLOW;
+    world.run(10.0);
+    let [_, sender] = [DISK, NETWORK].map(|appetite| world.add(appetite, 0.0));
+    world.job(sender).buffer = 0.08;
+    world.run(40.0);
+    let speeds = world.run(10.0);
+    assert!(speeds.values().all(|speed| (0.25..0.5).contains(speed)), "{speeds:?}");
+}
+
+#[test]
 fn each_service_in_breach_is_said_to_be_protected_and_each_lift_is_told() {
     let mut world = busy_host(100.0);
     let (first, second) = (SERVICE.1, tailbound_model::JobId(99));
@@ -136,5 +167,19 @@ fn each_service_in_breach_is_said_to_be_protected_and_each_lift_is_told() {
         let told = Vec::from_iter(world.notices.drain(..).map(|notice| notice.kind));
         let cut = |job| NoticeKind::Throttled(Some(job));
         assert_eq!(told, [cut(first), cut(second), NoticeKind::Restored]);
+    }
+}
+
+#[test]
+fn an_ordered_freeze_stops_every_job_and_ends_even_if_the_servers_never_say_so() {
+    for is_called_off in [true, false] {
+        let mut world = busy_host(1000.0);
+        world.controller.order_freeze(world.now, true);
+        world.run(1.0);
+        assert!(world.run(9.0).values().all(|&speed| speed == 0.0));
+        assert!(world.controller.batch().iter().all(|job| job.allowed == 0.0));
+        world.controller.order_freeze(world.now, !is_called_off);
+        world.run(if is_called_off { 1.0 } else { 6.0 });
+        assert!(world.run(2.0).values().all(|&speed| speed > 0.9));
     }
 }

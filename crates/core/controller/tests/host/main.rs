@@ -6,6 +6,7 @@ mod floor;
 mod locks;
 mod measuring;
 mod open;
+mod prevention;
 mod search;
 mod slack;
 mod world;

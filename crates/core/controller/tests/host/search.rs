@@ -93,6 +93,24 @@ fn hiccups_and_a_naturally_tight_target_cost_innocent_jobs_little() {
 }
 
 #[test]
+fn steady_harm_is_stopped_although_hiccups_have_spent_the_credit() {
+    for seed in 0..8 {
+        let mut world = World::new(seed, 1000.0);
+        world.run(10.0);
+        let [guilty, ..] = [0; 3].map(|_| world.add(CPU, 0.0));
+        for _ in 0..10 {
+            world.run(3.0);
+            world.delay = Duration::from_millis(20);
+            world.run(0.4);
+            world.delay = Duration::ZERO;
+        }
+        world.job(guilty).harm = 7.0;
+        let bad = world.bad_windows_in(300.0);
+        assert!(bad <= 10, "seed {seed}: {bad}");
+    }
+}
+
+#[test]
 fn a_rare_spike_does_not_come_a_second_time() {
     let mut world = World::new(1, 1000.0);
     world.service_use.disk = 4e6;

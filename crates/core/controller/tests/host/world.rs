@@ -31,6 +31,8 @@ pub struct Batch {
     /// Seconds for which it keeps going after a freeze, as a sender does from its socket buffers.
     pub buffer: f64,
     pub buffered: f64,
+    /// Whether its writes go through the page cache, and so can be paced.
+    pub is_buffered: bool,
     /// Seconds of unthrottled work done.
     pub work: f64,
 }
@@ -171,6 +173,9 @@ impl World {
                 *id,
                 Use { cpu: cpu * speed, disk: disk * speed, network: network * speed },
             );
+            if job.is_buffered && self.limits.get(id).is_some_and(|it| it.writeback.is_some()) {
+                reading.paced_disk.insert(*id, disk * speed);
+            }
             slowdown += job.harm * speed;
         }
         let (busy, stolen) = (reading.jobs.values().map(|it| it.cpu).sum::<f64>(), self.stolen);
@@ -186,7 +191,8 @@ impl World {
         self.serve(slowdown);
         self.now = self.now + TICK;
         let (pieces, used, waits) = (intake.take(), self.service_use, self.waits);
-        let service = ServiceReading { pieces, used, waits, sampled: true, unmeasured: false };
+        let service =
+            ServiceReading { pieces, used, waits, sampled: true, ..ServiceReading::default() };
         reading.services.insert(SERVICE.0, service);
         reading.services.insert(NEIGHBOUR.0, self.serve_neighbour());
         let decision = self.controller.tick(self.now, reading);

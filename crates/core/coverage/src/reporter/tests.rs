@@ -1,3 +1,4 @@
+use tailbound_model::UnixMillis;
 use tailbound_requests::Piece;
 use tailbound_sketch::Recorder;
 
@@ -10,16 +11,22 @@ const SENDER: Sender = Sender {
     task: TaskId(1),
     job: JobId(1),
     basis: Basis::Spans,
+    since: 0,
     settled: u64::MAX,
     share: 1.0,
     flow: Flow::Timely,
     queue: 2048,
 };
 
+fn ahead_by(millis: i64) -> FleetTime {
+    FleetTime::at(Mono(0), UnixMillis(millis as u64))
+}
+
 /// An agent with one task. Its monotonic seconds are the fleet's.
 struct Host {
     reporter: Reporter,
     now: Mono,
+    sender: Sender,
     busy: bool,
     /// How old a span is that arrives at each tick, if one does.
     span_age: Option<Duration>,
@@ -30,9 +37,16 @@ impl Host {
     /// The task had been running for `age` when the agent started.
     fn new(age: Duration) -> Self {
         let now = Mono(0) + 1000 * WINDOW;
-        let mut reporter = Reporter::new(now, 1000);
+        let mut reporter = Reporter::new(now, ahead_by(0));
         reporter.watch(SENDER.task, now - age);
-        Self { reporter, now, busy: true, span_age: Some(TICK), covered: BTreeSet::new() }
+        Self {
+            reporter,
+            now,
+            sender: SENDER,
+            busy: true,
+            span_age: Some(TICK),
+            covered: BTreeSet::new(),
+        }
     }
 
     fn run(&mut self, ticks: u32) {
@@ -46,7 +60,7 @@ impl Host {
             let piece = ended.map(|at| Piece { second: second(at), at, spans: recorder.summary() });
             let records = Records { by_span: Vec::from_iter(piece), ..Records::default() };
             self.reporter.add((SENDER.task, SENDER.job), &records, self.busy);
-            let closed = self.reporter.close(second(self.now - GRACE), || vec![SENDER]);
+            let closed = self.reporter.close(ahead_by(0), self.now - GRACE, || vec![self.sender]);
             let windows = closed.iter().flat_map(|(_, windows)| windows);
             self.covered.extend(windows.filter(|it| it.measured > 0.0).map(|it| it.second));
         }
@@ -54,7 +68,7 @@ impl Host {
 
     /// The flow under which a window would be closed now.
     fn flow(&self) -> Flow {
-        self.reporter.weigh(SENDER).0.flow
+        self.reporter.weigh(SENDER).flow
     }
 }
 
@@ -72,18 +86,25 @@ fn silence_is_unmeasured_when_busy_and_idle_otherwise() {
 }
 
 #[test]
-fn an_adopted_task_is_not_covered_until_its_exporter_has_caught_up() {
-    let mut host = Host::new(60 * WINDOW);
-    (host.busy, host.span_age) = (false, None);
-    host.run(20);
-    assert_eq!(host.flow(), Flow::Broken);
-    host.span_age = Some(TICK);
-    host.run(5);
-    assert_eq!(host.flow(), Flow::Broken);
-    host.run(10);
-    assert_eq!(host.flow(), Flow::Timely);
-    host.run(100);
-    assert_eq!(host.covered.first(), Some(&1003));
+fn an_adopted_task_is_not_covered_until_each_of_its_exporters_has_surely_tried_again() {
+    for (absence, first) in [(2, 1011), (30, 1031), (9000, 1145)] {
+        let mut host = Host::new(60 * WINDOW);
+        host.reporter.follow_another(absence * WINDOW);
+        host.run(50);
+        assert_eq!(host.flow(), Flow::Broken);
+        host.run(1500);
+        assert_eq!(host.covered.first(), Some(&first));
+    }
+}
+
+#[test]
+fn spans_do_not_vouch_for_a_gap_of_the_ports() {
+    for basis in [Basis::Port, Basis::Spans] {
+        let mut host = Host::new(Duration::ZERO);
+        host.sender = Sender { basis, since: 1005, ..SENDER };
+        host.run(100);
+        assert_eq!(host.covered.first(), Some(&1005));
+    }
 }
 
 #[test]
@@ -91,7 +112,7 @@ fn a_new_process_does_not_cover_the_first_second_of_an_agent_that_follows_anothe
     for (follows, first) in [(false, 1000), (true, 1001)] {
         let mut host = Host::new(Duration::ZERO);
         if follows {
-            host.reporter.follow_another();
+            host.reporter.follow_another(Duration::ZERO);
         }
         host.run(100);
         assert_eq!(host.covered.first(), Some(&first));
@@ -106,7 +127,7 @@ fn only_a_brief_pause_of_the_agent_is_trusted_to_have_lost_no_spans() {
         host.now = host.now + seconds * WINDOW;
         host.run(5);
         assert_eq!(host.flow(), flow);
-        host.run(100);
+        host.run(120);
         assert_eq!(host.flow(), Flow::Timely);
     }
 }
@@ -128,14 +149,37 @@ fn the_second_in_which_the_agent_wakes_is_still_in_doubt_when_it_closes() {
 #[test]
 fn after_a_step_of_fleet_time_it_closes_the_seconds_that_it_lives_and_no_others() {
     for step in [-600, -45, -5, 5, 45, 90] {
-        let (mut reporter, mut closed) = (Reporter::new(Mono(0), 1000), Vec::new());
+        let (mut reporter, mut closed) = (Reporter::new(Mono(0), ahead_by(1_000_000)), Vec::new());
         for tenth in 1..=200 {
-            reporter.tick(Mono(tenth * 100_000_000));
-            let open =
-                (1000 + tenth / 10).saturating_add_signed(if tenth > 105 { step } else { 0 });
-            closed.extend(reporter.close(open, Vec::new).into_iter().map(|(second, _)| second));
+            let now = Mono(0) + tenth * TICK;
+            reporter.tick(now);
+            let fleet = ahead_by(1000 * (1000 + if tenth > 105 { step } else { 0 }));
+            closed
+                .extend(reporter.close(fleet, now, Vec::new).into_iter().map(|(second, _)| second));
         }
         let after = (1010..1020u64).map(|second| second.saturating_add_signed(step));
         assert_eq!(closed, Vec::from_iter((1000..1010).chain(after)), "{step} s");
+    }
+}
+
+#[test]
+fn however_small_a_step_is_only_seconds_that_were_lived_whole_are_covered() {
+    for step_ms in [0, 20, 400, 1000, 2000, 3000] {
+        for at in 100..110 {
+            let mut reporter = Reporter::new(Mono(0), ahead_by(1_000_000));
+            let (mut ticks, mut covered) = (BTreeMap::<u64, u32>::new(), Vec::new());
+            for tenth in 0..200 {
+                let now = Mono(0) + tenth * TICK + TICK / 2;
+                let fleet = ahead_by(1_000_000 + if tenth > at { step_ms } else { 0 });
+                *ticks.entry(fleet.second(now)).or_default() += 1;
+                reporter.tick(now);
+                let senders = || vec![Sender { basis: Basis::Port, ..SENDER }];
+                let windows =
+                    reporter.close(fleet, now - GRACE, senders).into_iter().flat_map(|it| it.1);
+                covered.extend(windows.filter(|it| it.measured > 0.0).map(|it| it.second));
+            }
+            assert!(covered.iter().all(|it| ticks.get(it) == Some(&10)), "{step_ms} ms at {at}");
+            assert!(covered.len() >= if step_ms < 100 { 19 } else { 16 }, "{covered:?}");
+        }
     }
 }

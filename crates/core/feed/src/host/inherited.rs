@@ -8,14 +8,21 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{Incarnation, Mono};
 
 use super::{
+    allowance::Allowance,
     outbox::{Outbox, RETENTION},
     replicas::Replicas,
 };
-use crate::{Bundle, Up};
+use crate::{Bundle, FleetClock, Up};
 
 /// One delta, as it is kept for the agent's next start.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Unsent(pub(super) Box<[u8]>);
+pub struct Unsent(#[serde(with = "tailbound_codec::bytes")] pub(super) Box<[u8]>);
+
+impl From<Bundle> for Unsent {
+    fn from(bundle: Bundle) -> Self {
+        Self(tailbound_codec::encode(&bundle).into())
+    }
+}
 
 /// What to do with the copy of a host's deltas that its next start would find.
 #[derive(Debug, PartialEq)]
@@ -37,15 +44,14 @@ pub(super) struct Inherited {
     outbox: Outbox,
     /// The fleet second of the last delta.
     made: u64,
+    /// The last second that the host's own clock dated a delta by, until fleet time has corrected those.
+    guessed: Option<u64>,
 }
 
 impl Inherited {
     /// Takes the deltas up to the first that is damaged or out of turn.
     pub fn new(incarnation: Incarnation, deltas: Vec<Unsent>) -> Option<Self> {
-        // The zeros stand for the last fields of a bundle, where an earlier release left those out.
-        let decode =
-            |it: &Unsent| postcard::from_bytes::<Bundle>(&[&it.0[..], &[0, 0]].concat()).ok();
-        let decoded = deltas.iter().map_while(decode);
+        let decoded = deltas.iter().map_while(|it| tailbound_codec::decode::<Bundle>(&it.0).ok());
         let mut next = None;
         let mut bundles = Vec::from_iter(decoded.take_while(|bundle| {
             let [name] = &bundle.contributors[..] else { return false };
@@ -53,6 +59,7 @@ impl Inherited {
             name.incarnation == incarnation && expected.is_none_or(|it| it == name.sequence)
         }));
         let made = bundles.last()?.contributors[0].made;
+        let guessed = bundles.iter().rfind(|it| it.dated == 0).map(|it| it.contributors[0].made);
         // Requests that came late for the last second would have gone up with the next.
         let closed = |bundle: &Bundle| Some(bundle.contributors[0].closes.as_ref()?.0);
         let mut seconds = bundles.iter().find_map(closed).map_or(0..0, |first| first..first);
@@ -69,31 +76,32 @@ impl Inherited {
             closed: seconds,
             outbox: Outbox::of(bundles),
             made,
+            guessed,
         })
     }
 
-    /// Resends what is due, and returns whether anything is left. `second` is `now` in fleet time.
-    pub fn poll(&mut self, (now, second): (Mono, u64), out: &mut Vec<Up>) -> bool {
-        self.outbox.poll(now, &mut self.replicas, out);
+    /// Resends what is due, and returns whether anything is left. The `clock` has learned fleet time.
+    pub fn poll(
+        &mut self,
+        now: Mono,
+        clock: &FleetClock,
+        allowance: &mut Allowance,
+        out: &mut Vec<Up>,
+    ) -> bool {
+        let second = clock.time().second(now);
+        if let Some(guessed) = self.guessed.take() {
+            // The host's clock may have been set since, but no delta was made in the future.
+            let by = clock.time().seconds_ahead_of(clock.own()).min(second as i64 - guessed as i64);
+            self.outbox.move_undated(|_| by);
+            let moved = |second: u64| second.saturating_add_signed(by);
+            if guessed == self.made {
+                self.made = moved(self.made);
+                self.closed = moved(self.closed.start)..moved(self.closed.end);
+            }
+        }
+        self.outbox.poll(now, &mut self.replicas, allowance, out);
         let knows_the_time = !self.replicas.each.is_empty();
         let expired = knows_the_time && second.saturating_sub(self.made) > RETENTION.as_secs();
         self.outbox.len() > 0 && !expired
     }
-}
-
-#[test]
-fn a_delta_that_an_earlier_release_left_is_resent() {
-    let name = crate::Contributor {
-        host: "host".parse().unwrap(),
-        incarnation: Incarnation(1),
-        sequence: 1,
-        kept_from: 0,
-        made: 1000,
-        closes: Some((999, Vec::new())),
-        bad: Vec::new(),
-        vouches: Vec::new(),
-    };
-    let encoded = postcard::to_stdvec(&(vec![name], Bundle::default().cells)).unwrap();
-    let inherited = Inherited::new(Incarnation(1), vec![Unsent(encoded.into())]).unwrap();
-    assert_eq!(inherited.outbox.len(), 1);
 }

@@ -1,5 +1,7 @@
 //! The host's end of the feed.
 
+mod allowance;
+mod calls;
 mod inherited;
 mod lease;
 pub(crate) mod outbox;
@@ -7,26 +9,40 @@ mod replicas;
 mod reports;
 mod resends;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use tailbound_model::{Incarnation, MAX_MEASUREMENT_AGE, Mono, TaskId};
-use tailbound_wire::{Assignment, Digest, Hello, Notice, TaskStatus, Unwatched};
+use tailbound_wire::{
+    Alive, Assignment, CallReport, CallerId, Digest, Hello, Notice, Strays, TaskStatus, Unwatched,
+};
 
-use self::{inherited::Inherited, outbox::Outbox, replicas::Replicas, reports::Reports};
+use self::{
+    allowance::Allowance, calls::Calls, inherited::Inherited, outbox::Outbox, replicas::Replicas,
+    reports::Reports,
+};
 pub use self::{
     inherited::{Spill, Unsent},
     lease::Lease,
 };
 use crate::{
-    Attempts, Beacon, Down, FleetClock, FleetTime, FloorOrder, FromHost, JobWindow, LogQuery,
-    ToHost, Up,
+    Attempts, Beacon, Down, FleetClock, FleetTime, FloorOrder, FromHost, HOST_PATIENCE, JobWindow,
+    RouterReport, ToHost, Up, load::Told,
 };
 
 const HELLO_INTERVAL: Duration = Duration::from_secs(1);
+/// Hellos and reports are repeated this many times more rarely to a busy relay, where they only wait.
+const BUSY_SLOWDOWN: u32 = 5;
 /// A little over a window, so that the message normally shares a digest's frame.
 const HOLDING_INTERVAL: Duration = Duration::from_millis(1200);
 /// Every replica repeats an order for a few seconds; this many are remembered, to act on each once.
 const FLOORS_REMEMBERED: usize = 512;
+
+/// How many of the replicas that its router finds healthy a host lists each second.
+const SAMPLED_REPLICAS: usize = 16;
 
 /// Something that the rest of the host must act on.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,14 +53,16 @@ pub enum HostEvent {
     Refused(String),
     /// A service-wide breach involves this host.
     Floor(FloorOrder),
-    /// A replica wants an [`Up::Logs`].
-    Logs {
+    /// A replica wants an [`Up::Answer`].
+    Question {
         /// Who asks.
         replica: Incarnation,
         /// To be repeated in the answer.
         number: u64,
         /// What is wanted.
-        query: LogQuery,
+        question: crate::Question,
+        /// What to encrypt the answer for.
+        reply_key: [u8; 32],
     },
 }
 
@@ -71,6 +89,13 @@ pub struct HostFeed {
     replicas: Replicas,
     reports: Reports,
     outbox: Outbox,
+    calls: Calls,
+    /// What the router has seen, by fleet second, until it is sent.
+    call_report: Option<(u64, CallReport)>,
+    relay: Told,
+    /// When the relay last sent anything.
+    heard: Mono,
+    allowance: Allowance,
     inherited: Vec<Inherited>,
     digest: Option<FromHost>,
     digest_due: bool,
@@ -96,6 +121,11 @@ impl HostFeed {
             replicas: Replicas::default(),
             reports: Reports::default(),
             outbox: Outbox::default(),
+            calls: Calls::default(),
+            call_report: None,
+            relay: Told::default(),
+            heard: Mono(0),
+            allowance: Allowance::default(),
             inherited: Vec::new(),
             digest: None,
             digest_due: false,
@@ -167,6 +197,21 @@ impl HostFeed {
         self.reports.push_status(status);
     }
 
+    /// Replaces any unconfirmed CPU time of the same launch.
+    pub fn push_cpu_time(&mut self, time: tailbound_wire::CpuTime) {
+        self.reports.push_cpu_time(time);
+    }
+
+    /// Replaces any unconfirmed count of the tasks that the assignment does not name.
+    pub fn push_strays(&mut self, strays: Strays) {
+        self.reports.push_strays(strays);
+    }
+
+    /// Takes what any hello is to say is alive. Returns whether the first can now be sent.
+    pub fn handle_alive(&mut self, alive: BTreeMap<TaskId, Alive>) -> bool {
+        self.hello.alive.replace(alive).is_none()
+    }
+
     /// Queues a notice for the log.
     pub fn push_notice(&mut self, notice: Notice) {
         self.reports.push_notice(notice);
@@ -199,7 +244,9 @@ impl HostFeed {
                 .collect(),
         };
         let awaited_report = self.reports.awaited(is_replica);
-        let digest = Digest { awaited_report, blocked, unwatched, ..digest };
+        // The router may run on CPUs that tasks do not get.
+        let router_cpu = self.calls.cpu(oldest).min(digest.other_cpu);
+        let digest = Digest { awaited_report, blocked, unwatched, router_cpu, ..digest };
         self.digests += 1;
         let (sequence, echoes) = (self.digests, self.replicas.echoes(oldest));
         self.digest = Some(FromHost::Digest { sequence, echoes, digest: Arc::new(digest) });
@@ -208,10 +255,28 @@ impl HostFeed {
 
     /// Takes requests that were not handed over before. `closed` names a fleet second for which
     /// `windows` lists every measured task; each second is closed once, even if it is empty.
-    pub fn push_sketches(&mut self, now: Mono, closed: Option<u64>, windows: Vec<JobWindow>) {
+    pub fn push_sketches(&mut self, now: Mono, closed: Option<u64>, mut windows: Vec<JobWindow>) {
+        windows.extend(self.calls.take(self.clock.time(), closed));
         let sender = (&self.hello.host, self.hello.incarnation);
         let resending = self.inherited.iter().map(|it| (it.incarnation, it.closed.clone()));
         self.outbox.push((now, &self.clock), sender, closed, windows, resending.collect());
+    }
+
+    /// Takes a report from one of the router's workers, or `None` when that worker has gone. Its
+    /// windows go up with the next sketches.
+    pub fn push_calls(&mut self, now: Mono, worker: u64, report: Option<RouterReport>) {
+        let Some(mut report) = report else { return self.calls.handle_gone(now, worker) };
+        if !report.calls.is_empty() {
+            let (second, caller) =
+                (self.time().second(report.at), CallerId::from(&self.hello.host));
+            let unsent = self.call_report.take().filter(|(earlier, _)| *earlier == second);
+            let (_, mut calls) = unsent.unwrap_or_default();
+            report.calls.sign(caller);
+            calls.merge(&report.calls);
+            calls.thin(SAMPLED_REPLICAS, second ^ u64::from(caller.0) << 32);
+            self.call_report = Some((second, calls));
+        }
+        self.calls.handle_report(now, worker, report);
     }
 
     /// Counts an attempt at a batch task that has ended. It goes up with the next sketches.
@@ -233,8 +298,10 @@ impl HostFeed {
 
     /// Takes a message from the relay. `own` is a fresh reading of the host's wall clock.
     pub fn handle_down(&mut self, now: Mono, own: FleetTime, down: Down) -> Option<HostEvent> {
+        self.heard = now;
         match down {
             Down::Pulse(beacons) => self.handle_pulse(now, own, &beacons),
+            Down::Load(load) => self.relay.handle_load(load),
             Down::Host(host, start, ToHost::Receipt { replica, through, stored })
                 if host == self.hello.host =>
             {
@@ -248,12 +315,18 @@ impl HostFeed {
             {
                 return self.handle_message(now, message);
             }
-            Down::Host(..) | Down::Members(_) | Down::Revoked(_) | Down::Register(_) => {}
+            Down::Host(..)
+            | Down::Members(_)
+            | Down::Probe(_)
+            | Down::Revoked(_)
+            | Down::Register(_)
+            | Down::Listing(_) => {}
         }
         None
     }
 
     fn handle_pulse(&mut self, now: Mono, own: FleetTime, beacons: &[Beacon]) {
+        self.relay.handle_pulse();
         self.clock.handle_beacons(now, own, beacons);
         self.replicas.handle_pulse(now, beacons);
         self.inherited.iter_mut().for_each(|earlier| earlier.replicas.handle_pulse(now, beacons));
@@ -281,6 +354,7 @@ impl HostFeed {
             ToHost::Confirmed(sequence) => self.reports.handle_confirmed(sequence),
             ToHost::Time(answer) => self.clock.handle_answer(answer),
             ToHost::Attestation(..)
+            | ToHost::KeyWanted
             | ToHost::Piece(_)
             | ToHost::Sealed { .. }
             | ToHost::Receipt { .. } => {}
@@ -291,8 +365,8 @@ impl HostFeed {
                 }
                 return new.then_some(HostEvent::Floor(order));
             }
-            ToHost::Logs { replica, number, query } => {
-                return Some(HostEvent::Logs { replica, number, query });
+            ToHost::Question { replica, number, question, reply_key } => {
+                return Some(HostEvent::Question { replica, number, question, reply_key });
             }
         }
         None
@@ -315,14 +389,15 @@ impl HostFeed {
     /// What should go to the relay now, urgent messages first.
     pub fn poll(&mut self, now: Mono) -> Vec<Up> {
         let mut urgent = Vec::new();
+        let slowdown = if self.relay.load.is_busy() { BUSY_SLOWDOWN } else { 1 };
         match self.hello_at {
-            Some(at) if now >= at => {
-                self.hello_at = Some(now + HELLO_INTERVAL);
+            Some(at) if now >= at && self.hello.alive.is_some() => {
+                self.hello_at = Some(now + HELLO_INTERVAL * slowdown);
                 urgent.push(FromHost::Hello(self.hello.clone()));
             }
             Some(_) => {}
             None => urgent.extend(self.held.as_ref().and_then(|held| {
-                Some(FromHost::Report(self.reports.poll(now, &self.hello)?, held.version))
+                Some(FromHost::Report(self.reports.poll(now, &self.hello, slowdown)?, held.version))
             })),
         }
         if let Some(held) = &self.held
@@ -333,6 +408,7 @@ impl HostFeed {
                 interrupted: self.interrupted,
                 can_move: self.can_move,
                 via: None,
+                heard: self.leader.and_then(|leader| self.replicas.latest(leader)),
             });
             self.holding_at = now + HOLDING_INTERVAL;
         }
@@ -345,10 +421,20 @@ impl HostFeed {
         (self.interrupted, self.digest_due) = (false, false);
 
         let wrap = |message| Up::Host(self.hello.host.clone(), self.hello.incarnation, message);
-        let mut out = urgent.into_iter().map(wrap).collect();
-        self.outbox.poll(now, &mut self.replicas, &mut out);
-        let second = self.clock.time().second(now);
-        self.inherited.retain_mut(|earlier| earlier.poll((now, second), &mut out));
+        let mut out = Vec::from_iter(urgent.into_iter().map(wrap));
+        out.extend(self.call_report.take().map(|(second, calls)| Up::Calls(second, calls)));
+        // A server could not tell whether a delta's date is wrong, or its own clock.
+        if let Some(time) = self.clock.learned() {
+            self.outbox.correct_guesses(time);
+            self.outbox.is_relay_large = self.relay.load.is_large();
+            let allowance = &mut self.allowance;
+            // A relay may be too busy even to say so.
+            let is_silent = self.heard > Mono(0) && now.since(self.heard) > HOST_PATIENCE;
+            allowance.refill(now, if is_silent { Some(0.0) } else { self.relay.load.limit });
+            self.outbox.poll(now, &mut self.replicas, allowance, &mut out);
+            self.inherited
+                .retain_mut(|earlier| earlier.poll(now, &self.clock, allowance, &mut out));
+        }
         out
     }
 }

@@ -10,11 +10,15 @@ use std::{
 use tailbound_model::{HostName, Incarnation, Mono};
 
 use super::{
+    allowance::Allowance,
     inherited::{Spill, Unsent},
     replicas::Replicas,
     resends::{FULL_BURST, RESEND_AFTER},
 };
-use crate::{ALL_BATCH, Attempts, Bundle, Cell, Contributor, FleetClock, JobWindow, Up, Vouch};
+use crate::{
+    ALL_BATCH, Attempts, Bundle, Cell, Contributor, FleetClock, FleetTime, JobWindow, Up, Vouch,
+    bundle::MAX_AHEAD_SECONDS, callee_of, relay::BACKLOG_HELD,
+};
 
 /// How long a host keeps its windows for a server that lacks them: as long as a server would.
 pub(crate) const RETENTION: Duration = Duration::from_secs(24 * 3600);
@@ -24,6 +28,8 @@ const MAX_BYTES: usize = 16 << 20;
 pub(super) const FEW_BYTES: usize = 1 << 20;
 /// Older deltas go up only as resends, which are paced by what each replica can take.
 const MERGEABLE: Duration = Duration::from_secs(300);
+/// No floor is ordered for an older window.
+const JUDGED_WITHIN: Duration = Duration::from_secs(5);
 /// A replica that is silent for longer is sent nothing of its own.
 const LISTENING: Duration = Duration::from_secs(1);
 /// A little over the time between a replica's checkpoints.
@@ -32,18 +38,29 @@ const ASK_AFTER: Duration = Duration::from_secs(6);
 const WRITTEN_WITHIN: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
-struct Delta {
+pub(super) struct Delta {
     sequence: u64,
     /// Its bundle, which takes about half the room when it is encoded.
     encoded: Box<[u8]>,
     made: Mono,
     sent: Option<Mono>,
+    /// Whether it could be part of a service-wide breach, and so may not be put off.
+    is_over_target: bool,
+    /// The host's own clock, if that dated it because fleet time was not known yet.
+    guessed: Option<FleetTime>,
 }
 
 impl Delta {
     fn of(bundle: &Bundle, made: Mono, sent: Option<Mono>) -> Self {
-        let encoded = postcard::to_stdvec(bundle).expect("a bundle can be encoded").into();
-        Self { sequence: bundle.contributors[0].sequence, encoded, made, sent }
+        let encoded = tailbound_codec::encode(bundle).into();
+        Self {
+            sequence: bundle.contributors[0].sequence,
+            encoded,
+            made,
+            sent,
+            is_over_target: bundle.cells.values().any(Cell::is_over_target),
+            guessed: None,
+        }
     }
 
     fn bytes(&self) -> usize {
@@ -51,23 +68,30 @@ impl Delta {
     }
 
     fn bundle(&self) -> Bundle {
-        postcard::from_bytes(&self.encoded).expect("a bundle decodes as it was encoded")
+        tailbound_codec::decode(&self.encoded).expect("a bundle decodes as it was encoded")
     }
 
-    fn is_overdue(&self, now: Mono) -> bool {
-        now >= self.sent.unwrap_or(self.made + MERGEABLE) + RESEND_AFTER
+    fn is_overdue(&self, now: Mono, is_relay_large: bool) -> bool {
+        // Each of two levels of relays may hold one that was put off, and large ones are slower with any.
+        let was_put_off = self.sent.is_some_and(|sent| sent.since(self.made) > BACKLOG_HELD);
+        let held = if was_put_off || is_relay_large { 2 * BACKLOG_HELD } else { Duration::ZERO };
+        now >= self.sent.unwrap_or(self.made + MERGEABLE) + RESEND_AFTER + held
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
     deltas: VecDeque<Delta>,
-    /// The newest delta until it is sent, so that a sound host decodes nothing.
+    /// The newest delta until the next poll, so that a sound host decodes nothing.
     newest: Option<Bundle>,
     bytes: usize,
     /// A lower limit in place of [`MAX_BYTES`].
     pub max_bytes: Option<usize>,
+    /// See [`crate::Load::is_large`].
+    pub is_relay_large: bool,
     last_sequence: u64,
+    /// Whether any delta still has a guessed date.
+    has_guessed: bool,
     /// The delta after the last that listed tasks.
     first_idle: u64,
     /// By the second in which they ended, until the next delta takes them.
@@ -142,7 +166,10 @@ impl Outbox {
             }
             if tasks > 0 || !series.is_empty() {
                 let [measured, spans_measured] = shares.map(|share| share.min(tasks * 1000));
-                let cell = Cell { series, tasks, measured, spans_measured, ..Cell::default() };
+                let mut cell = Cell { series, tasks, measured, spans_measured, ..Cell::default() };
+                if callee_of(job).is_some() && cell.is_bad() {
+                    cell.worst_caller = cell.series.requests().tallies().into();
+                }
                 bundle.add((second, job), cell);
             }
         }
@@ -153,7 +180,9 @@ impl Outbox {
         if !roster.is_empty() {
             self.first_idle = self.last_sequence + 1;
         }
-        let bad = bundle.cells.iter().filter(|(_, cell)| cell.is_bad());
+        // Throttling a caller's host does nothing for the job that it calls.
+        let bad =
+            bundle.cells.iter().filter(|(key, cell)| callee_of(key.1).is_none() && cell.is_bad());
         let name = Contributor {
             host: host.clone(),
             incarnation,
@@ -167,13 +196,40 @@ impl Outbox {
         bundle.contributors.push(name);
         bundle.resending = resending;
         bundle.dated = clock.learned().map_or(0, |time| time.second(now));
-        let delta = Delta::of(&bundle, now, None);
+        // Such seconds were numbered just before fleet time stepped back.
+        let present = clock.time().second(now);
+        bundle.redate(|second| if second > present + MAX_AHEAD_SECONDS { present } else { second });
+        let guessed = clock.learned().is_none().then(|| clock.time());
+        self.has_guessed |= guessed.is_some();
+        let delta = Delta { guessed, ..Delta::of(&bundle, now, None) };
         (self.bytes, self.newest) = (self.bytes + delta.bytes(), Some(bundle));
         self.deltas.push_back(delta);
         while self.bytes > self.max_bytes.unwrap_or(MAX_BYTES)
             || self.deltas.front().is_some_and(|oldest| now.since(oldest.made) > RETENTION)
         {
             self.pop();
+        }
+    }
+
+    /// Corrects the deltas that were made before fleet `time` was known. Call it before they are sent.
+    pub fn correct_guesses(&mut self, time: FleetTime) {
+        if mem::take(&mut self.has_guessed) {
+            self.newest = None;
+            self.move_undated(|delta| delta.guessed.map_or(0, |it| time.seconds_ahead_of(it)));
+        }
+    }
+
+    /// Dates each delta that was made without fleet time, later by the seconds that `by` gives.
+    pub fn move_undated(&mut self, by: impl Fn(&Delta) -> i64) {
+        for delta in &mut self.deltas {
+            let (mut bundle, by) = (delta.bundle(), by(delta));
+            if bundle.dated == 0 {
+                bundle.redate(|second| second.saturating_add_signed(by));
+                bundle.dated = bundle.contributors[0].made;
+                self.bytes -= delta.bytes();
+                *delta = Delta::of(&bundle, delta.made, delta.sent);
+                self.bytes += delta.bytes();
+            }
         }
     }
 
@@ -184,7 +240,16 @@ impl Outbox {
     }
 
     /// Sends each delta once for merging, and again, alone, to each replica that lacks it.
-    pub fn poll(&mut self, now: Mono, replicas: &mut Replicas, out: &mut Vec<Up>) {
+    ///
+    /// A delta that is over a target goes whatever the `allowance`. Leaving out only those within
+    /// their targets can never make a service look better than it is.
+    pub fn poll(
+        &mut self,
+        now: Mono,
+        replicas: &mut Replicas,
+        allowance: &mut Allowance,
+        out: &mut Vec<Up>,
+    ) {
         self.delivered = self.delivered.max(replicas.counted_by_any());
         self.counted = self.counted.max(replicas.counted_by_all());
         let stored = replicas.stored_by_all();
@@ -199,20 +264,34 @@ impl Outbox {
 
         // Newest first: after an outage the present matters most.
         let recent = self.deltas.iter_mut().rev().take_while(|it| now.since(it.made) < MERGEABLE);
-        for delta in recent.filter(|delta| delta.sent.is_none()).take(FULL_BURST) {
-            delta.sent = Some(now);
-            out.push(Up::Bundle(stamp(self.newest.take().unwrap_or_else(|| delta.bundle()))));
+        let enough = out.len() + FULL_BURST;
+        for delta in recent.filter(|delta| delta.sent.is_none()) {
+            let newest = self.newest.take();
+            let is_pressing = delta.is_over_target && now.since(delta.made) < JUDGED_WITHIN;
+            let is_free = is_pressing || newest.is_some() && allowance.covers_newest();
+            if out.len() < enough && (is_free || allowance.has_credit()) {
+                allowance.spend(usize::from(!is_free));
+                delta.sent = Some(now);
+                out.push(Up::Bundle(stamp(newest.unwrap_or_else(|| delta.bundle()))));
+            }
         }
         for (&id, replica) in &mut replicas.each {
-            if now < replica.spared_until || now.since(replica.heard) > LISTENING {
+            if !allowance.has_credit()
+                || now < replica.spared_until
+                || now.since(replica.heard) > LISTENING
+            {
                 continue;
             }
             let counted = self.deltas.partition_point(|delta| delta.sequence <= replica.through);
-            let overdue =
-                self.deltas.range(counted..).take(FULL_BURST).take_while(|it| it.is_overdue(now));
+            let overdue = self
+                .deltas
+                .range(counted..)
+                .take(FULL_BURST)
+                .take_while(|it| it.is_overdue(now, self.is_relay_large));
             let first = kept_from.max(replica.through.saturating_add(1));
             let sequences = first..first + overdue.clone().count() as u64;
             let count = replica.resends.poll(now, replica.through, sequences);
+            allowance.spend(count);
             out.extend(overdue.take(count).map(|delta| Up::Resent(id, stamp(delta.bundle()))));
             // A receipt comes only in answer to a delta, so a host that has no new ones repeats its last.
             if let Some(last) = self.deltas.back()

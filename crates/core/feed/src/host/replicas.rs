@@ -99,6 +99,11 @@ impl Replicas {
         self.each.values().map(|replica| replica.through).max().unwrap_or(0)
     }
 
+    /// The last beacon of one replica.
+    pub fn latest(&self, replica: Incarnation) -> Option<Echo> {
+        Some(Echo { replica, sent: self.each.get(&replica)?.beacons.back()?.1 })
+    }
+
     /// The last beacon of each replica that arrived before `measured`.
     pub fn echoes(&self, measured: Mono) -> Vec<Echo> {
         let last = |(&id, replica): (&Incarnation, &Replica)| {

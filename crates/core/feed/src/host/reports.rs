@@ -6,7 +6,7 @@ use std::{
 };
 
 use tailbound_model::{Mono, TaskId};
-use tailbound_wire::{Hello, Notice, Report, TaskStatus};
+use tailbound_wire::{CpuTime, Hello, Notice, Report, Strays, TaskStatus};
 
 /// Far above a commit's usual time. A change of leader or relay does not wait for it.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
@@ -21,6 +21,8 @@ const MAX_NOTICES: usize = 256;
 pub(super) struct Reports {
     tasks: BTreeMap<TaskId, (u64, TaskStatus)>,
     notices: VecDeque<(u64, Notice)>,
+    strays: Option<(u64, Strays)>,
+    cpu_times: BTreeMap<(TaskId, u32), (u64, CpuTime)>,
     last_sequence: u64,
     changed: bool,
     resend_at: Mono,
@@ -29,6 +31,16 @@ pub(super) struct Reports {
 impl Reports {
     pub fn push_status(&mut self, status: TaskStatus) {
         self.tasks.insert(status.task, (self.last_sequence + 1, status));
+        self.changed = true;
+    }
+
+    pub fn push_cpu_time(&mut self, time: CpuTime) {
+        self.cpu_times.insert((time.task, time.launch), (self.last_sequence + 1, time));
+        self.changed = true;
+    }
+
+    pub fn push_strays(&mut self, strays: Strays) {
+        self.strays = Some((self.last_sequence + 1, strays));
         self.changed = true;
     }
 
@@ -44,6 +56,8 @@ impl Reports {
         let sequence = sequence.min(self.last_sequence);
         self.tasks.retain(|_, (first, _)| *first > sequence);
         self.notices.retain(|(first, _)| *first > sequence);
+        self.cpu_times.retain(|_, (first, _)| *first > sequence);
+        self.strays.take_if(|(first, _)| *first <= sequence);
         if sequence == self.last_sequence {
             self.hurry();
         }
@@ -60,19 +74,25 @@ impl Reports {
         self.resend_at = Mono(0);
     }
 
-    pub fn poll(&mut self, now: Mono, sender: &Hello) -> Option<Report> {
-        if now < self.resend_at || self.tasks.is_empty() && self.notices.is_empty() {
+    pub fn poll(&mut self, now: Mono, sender: &Hello, slowdown: u32) -> Option<Report> {
+        let is_empty = self.tasks.is_empty()
+            && self.notices.is_empty()
+            && self.strays.is_none()
+            && self.cpu_times.is_empty();
+        if now < self.resend_at || is_empty {
             return None;
         }
         self.last_sequence += u64::from(self.changed);
         self.changed = false;
-        self.resend_at = now + RESEND_AFTER;
+        self.resend_at = now + RESEND_AFTER * slowdown;
         Some(Report {
             host: sender.host.clone(),
             incarnation: sender.incarnation,
             sequence: self.last_sequence,
             tasks: self.tasks.values().map(|(_, status)| status.clone()).collect(),
             notices: self.notices.iter().cloned().collect(),
+            cpu_times: self.cpu_times.values().map(|(_, time)| *time).collect(),
+            strays: self.strays.map(|(_, strays)| strays),
         })
     }
 }

@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
 
 use super::{
-    dedup::Marks,
-    expected::{BeforeGap, Gap},
+    expected::{Gap, overlap},
     refill::{Books, Snapshot},
     slice::{Slice, Tier},
     store::Store,
@@ -28,29 +27,18 @@ pub struct Header {
     pub(super) blind_until: u64,
     /// The first second of each slice in memory.
     pub(super) starts: Vec<u64>,
-    pub(super) added: Added,
-}
-
-/// The parts of the books that the first stored headers lack. They come last, and each is encoded as
-/// zeros when it is empty.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Added {
-    pub last_attempts: Vec<u64>,
-    pub before_gap: BeforeGap,
-    pub is_newcomer: bool,
-    pub marks: Marks,
 }
 
 impl Header {
-    /// Reads one that this or an earlier release has encoded.
-    pub fn decode(encoded: &[u8]) -> Option<Self> {
-        let empty = postcard::to_stdvec(&Added::default()).ok()?;
-        postcard::from_bytes(&[encoded, &empty].concat()).ok()
-    }
-
     /// The last second whose expected tasks have been worked out.
     pub fn settled(&self) -> u64 {
         self.books.settled
+    }
+
+    /// How many of `seconds` fleet time leapt over, or passed with no server running.
+    pub fn leapt_in(&self, seconds: &Range<u64>) -> u64 {
+        let each = self.books.gaps.iter().map(|gap| overlap(&gap.seconds, seconds));
+        each.fold(0, u64::saturating_add)
     }
 
     /// The slices that were in memory.
@@ -68,11 +56,7 @@ impl Header {
     /// Puts a history together from those slices.
     pub fn with_slices(self, slices: BTreeMap<u64, Arc<Slice>>) -> Snapshot {
         let store = Store::restored(slices, self.rolled_until, self.blind_until);
-        let Added { last_attempts, before_gap, is_newcomer, marks } = self.added;
-        let mut books = Books { before_gap, is_newcomer, ..self.books };
-        books.dedup.restore_last_attempts(last_attempts);
-        books.dedup.marks = marks;
-        Snapshot { books, store }
+        Snapshot { books: self.books, store }
     }
 }
 

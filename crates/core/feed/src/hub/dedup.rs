@@ -30,7 +30,6 @@ struct Seen {
     lost: u64,
     last_made: u64,
     /// The last delta that came with attempts at batch tasks, its own or merged with it.
-    #[serde(skip)]
     last_attempts: u64,
 }
 
@@ -82,7 +81,6 @@ pub(super) struct Dedup {
     young: BTreeMap<u64, u64>,
     young_from: u64,
     /// Encoded apart.
-    #[serde(skip)]
     pub marks: Marks,
 }
 
@@ -146,15 +144,6 @@ impl Dedup {
         }
     }
 
-    /// What [`Self::note_attempts`] has noted, which is encoded apart.
-    pub fn last_attempts(&self) -> Vec<u64> {
-        self.seen.values().map(|seen| seen.last_attempts).collect()
-    }
-
-    pub fn restore_last_attempts(&mut self, each: Vec<u64>) {
-        self.seen.values_mut().zip(each).for_each(|(seen, last)| seen.last_attempts = last);
-    }
-
     /// Whether it may have counted attempts at batch tasks that `other` lacks, or has given up.
     pub fn has_attempts_beyond(&self, other: &Self) -> bool {
         self.seen.iter().filter(|(_, ours)| ours.last_attempts > 0).any(|(sender, ours)| {
@@ -200,15 +189,35 @@ impl Dedup {
         })
     }
 
-    /// How many deltas are counted here that `other` lacks, of starts that it cannot have forgotten
-    /// by `now_second`.
+    /// Each start with deltas that are counted here and that `other` lacks, and how many. It leaves out
+    /// the starts that `other` may have forgotten by `now_second`.
+    pub fn each_beyond<'a>(
+        &'a self,
+        other: &'a Self,
+        now_second: u64,
+    ) -> impl Iterator<Item = (&'a Sender, u64)> {
+        self.seen.iter().filter_map(move |(sender, ours)| {
+            let count = match other.seen.get(sender) {
+                Some(theirs) => ours.count_beyond(theirs),
+                None if now_second.saturating_sub(ours.last_made) >= OLDEST_SECONDS => 0,
+                None => ours.count_beyond(&Seen::default()),
+            };
+            (count > 0).then_some((sender, count))
+        })
+    }
+
+    /// The sum of [`Dedup::each_beyond`].
     pub fn count_beyond(&self, other: &Self, now_second: u64) -> u64 {
-        let each = self.seen.iter().map(|(sender, ours)| match other.seen.get(sender) {
-            Some(theirs) => ours.count_beyond(theirs),
-            None if now_second.saturating_sub(ours.last_made) >= OLDEST_SECONDS => 0,
-            None => ours.count_beyond(&Seen::default()),
-        });
-        each.fold(0, u64::saturating_add)
+        self.each_beyond(other, now_second).map(|(_, count)| count).fold(0, u64::saturating_add)
+    }
+
+    /// Adds the deltas that only `other` has to the count and the checksum that peers compare.
+    pub fn claim(&mut self, other: &Self, now_second: u64) {
+        let each = other.each_beyond(self, now_second).map(|((start, _), count)| (*start, count));
+        for (start, count) in Vec::from_iter(each) {
+            self.admitted = self.admitted.saturating_add(count);
+            self.marks.all = self.marks.all.wrapping_add(start.0.wrapping_mul(count));
+        }
     }
 
     /// The hosts of which it has counted a delta that `other` lacks, or has given up.

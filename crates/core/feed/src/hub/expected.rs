@@ -15,7 +15,7 @@ pub(super) struct Gap {
     pub tasks: BTreeMap<JobId, u64>,
 }
 
-/// The last gap's tasks by host, so that each host's word can correct its own.
+/// A gap's tasks by host, so that each host's word can correct its own.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct BeforeGap {
     /// The first second of that gap.

@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, Mono};
 use tailbound_wire::{Absence, Absences};
 
-use crate::{HOST_PATIENCE, LinkId};
+use crate::{HOST_PATIENCE, LinkId, backoff::LONGEST_PAUSE};
 
 /// A working host is heard at least this often.
 const USUAL_GAP: Duration = Duration::from_millis(1200);
 /// A host whose relay hangs is heard through another within this.
-pub(super) const SILENT_AFTER: Duration = Duration::from_millis(2200);
+pub const SILENT_AFTER: Duration = Duration::from_millis(2200);
 const _: () = assert!(USUAL_GAP.as_millis() + HOST_PATIENCE.as_millis() < SILENT_AFTER.as_millis());
 /// A relay that was heard this long after a host did not fail with it.
 const OUTLIVED: Duration = Duration::from_millis(1700);
@@ -50,6 +50,9 @@ struct Host {
     via: Option<LinkId>,
     /// Its absence, and when that was last found to go on.
     absence: Option<(Absence, Mono)>,
+    /// If it fell silent with half of the fleet: how many of those are still silent, and when they last
+    /// were that many or one came back.
+    shared: Option<(usize, Mono)>,
 }
 
 impl Host {
@@ -64,12 +67,23 @@ impl Host {
             can_move: false,
             via: None,
             absence: None,
+            shared: None,
         }
     }
 
     /// When any replica is known to have heard it last, or else since when it is expected.
     fn alive(&self) -> Mono {
         self.link.map(|_| self.heard).max(self.hearsay).unwrap_or(self.heard)
+    }
+
+    /// Notes how many hosts that fell silent with it still are, and says whether its silence stands out.
+    /// Hosts come back from a shared silence one at a time, as their dials fall due. So the last of them
+    /// stand out only when no other has come back for as long as a host may wait between dials.
+    fn stands_out(&mut self, now: Mono, fellows: usize, few: usize) -> bool {
+        if fellows > few || self.shared.is_some_and(|(before, _)| fellows < before) {
+            self.shared = Some((fellows, now));
+        }
+        self.shared.is_none_or(|(_, at)| now.since(at) > LONGEST_PAUSE)
     }
 
     fn is_own_absence(&self) -> bool {
@@ -149,11 +163,8 @@ impl Hearing {
         can_move: bool,
         via: Option<LinkId>,
     ) {
-        self.expect(now, name);
-        self.hosts
-            .get_mut(name)
-            .into_iter()
-            .for_each(|host| (host.can_move, host.via) = (can_move, via));
+        let host = self.hosts.entry(name.clone()).or_insert_with(|| Host::new(now, None));
+        (host.can_move, host.via) = (can_move, via);
     }
 
     /// The hosts to ask the peers about, since this replica may be the only one that misses them.
@@ -220,18 +231,17 @@ impl Hearing {
     /// The hosts that are absent now. It looks at every host.
     pub fn poll(&mut self, now: Mono) -> Absences {
         self.links.retain(|_, link| now.since(link.heard) < MEMORY);
-        let (mut overdue, mut absences) = (Vec::new(), Absences::new());
-        let mut served = HashMap::<_, Vec<Mono>>::new();
+        let (mut overdue, mut absences) = (Vec::new(), Vec::new());
         self.hosts.retain(|_, host| {
             overdue.extend((now.since(host.alive()) >= USUAL_GAP).then_some(host.alive()));
-            served.entry(host.link).or_default().push(host.alive());
             now.since(host.alive()) < MEMORY
         });
         overdue.sort_unstable();
-        let few = (self.hosts.len() / 4).max(1);
-        let is_one_of_few = |heard: Mono| {
+        // A replica that still hears most hosts is not the one that is cut off.
+        let few = (self.hosts.len().saturating_sub(1) / 2).max(1);
+        let silent_with = |heard: Mono| {
             let until = |end: Mono| overdue.partition_point(|it| *it <= end);
-            until(heard + USUAL_GAP) - until(heard - USUAL_GAP) <= few
+            until(heard + USUAL_GAP) - until(heard - USUAL_GAP)
         };
         let is_listening = self.links.values().any(|link| link.heard >= link.since + ATTACHING);
         for (name, host) in &mut self.hosts {
@@ -239,15 +249,11 @@ impl Hearing {
                 continue;
             }
             let alive = host.alive();
+            host.shared.take_if(|_| now.since(alive) < SILENT_AFTER);
             if now.since(alive) >= SILENT_AFTER {
                 let link = host.link.and_then(|id| self.links.get(&id));
-                // It has no neighbours to show that another relay was open, but no peer hears it either.
+                // It knows another relay, one works, and no peer hears the host either.
                 let could_have_moved = host.can_move
-                    && served[&host.link]
-                        .iter()
-                        .filter(|it| **it + USUAL_GAP >= alive)
-                        .nth(1)
-                        .is_none()
                     && host.asked >= alive + USUAL_GAP
                     && self.links.values().any(|other| other.has_outlived(alive));
                 let had_a_way = could_have_moved
@@ -255,7 +261,8 @@ impl Hearing {
                         is_listening && (host.link.is_some() || host.hearsay.is_none()),
                         |link| link.was_open_after(alive),
                     );
-                let own = host.is_own_absence() || had_a_way && is_one_of_few(alive);
+                let stands_out = host.stands_out(now, silent_with(alive), few);
+                let own = host.is_own_absence() || had_a_way && stands_out;
                 host.absence = Some((if own { Absence::Own } else { Absence::Unclear }, now));
             } else if now.since(host.heard) >= SILENT_AFTER {
                 // A leader that is as deaf may give it up, and its endpoints are then still of use.
@@ -264,7 +271,7 @@ impl Hearing {
             host.absence.take_if(|(_, at)| now.since(*at) > RETURNING);
             absences.extend(host.absence.map(|(absence, _)| (name.clone(), absence)));
         }
-        absences
+        Absences::from_iter(absences)
     }
 }
 

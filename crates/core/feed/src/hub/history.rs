@@ -1,5 +1,6 @@
 //! The bulk channel at a replica: every service's merged latency, and how much of it is known.
 
+mod owing;
 mod settling;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
@@ -9,23 +10,23 @@ use tailbound_model::{HostName, Incarnation, JobId, Mono};
 use super::{
     breach::Breaches,
     checkpoint::{Checkpoint, Header},
+    corrections::Corrections,
     dedup::Dedup,
     names::Service,
     reading::{Reading, Window},
-    refill::{Books, Comparison, Meanwhile, Snapshot, Standoff},
-    rosters::{Running, beyond},
+    refill::{Books, Comparison, Join, Joiner, Meanwhile, Snapshot, Standoff},
+    rosters::Running,
     store::{Excerpt, MAX_BYTES, Store},
     stored::Stored,
+    totals::Total,
 };
 use crate::{
     ALL_BATCH, Beacon, Bundle, Cell, Contributor, Down, FloorOrder, Progress, ToHost, Vouch,
-    WindowQuery,
+    WindowQuery, bundle::MAX_AHEAD_SECONDS,
 };
 
 /// By this many seconds after its start, a window lacks only what was lost or is very late.
 const SETTLE_SECONDS: u64 = 4;
-/// Windows further ahead come from a host with a wrong clock that has not heard a beacon yet.
-const MAX_AHEAD_SECONDS: u64 = 30;
 /// A replica that has just started hears from every host within this time.
 const STARTING_SECONDS: u64 = 30;
 /// A job's totals are dropped when it has had no tasks for this long.
@@ -41,7 +42,7 @@ const LONGEST_REST: Duration = Duration::from_secs(120);
 /// Figures about a [`History`], for metrics.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HistoryCounts {
-    /// Requests left out because their window lay in the future.
+    /// Requests that got no receipt because their window lay in the future, each time that they came.
     pub misdated_requests: u64,
     /// Times that a peer's history was adopted.
     pub refills: u64,
@@ -84,7 +85,7 @@ pub struct History {
     offered: u64,
     /// Each job's requests since this replica started, with the last second that added to them.
     /// They are not copied from a peer, since a counter must neither leap nor fall.
-    totals: BTreeMap<JobId, (Cell, u64)>,
+    totals: BTreeMap<JobId, (Box<Total>, u64)>,
     totalled: u64,
     /// The deltas of the histories that copies have replaced. A copy may lack some, which then come
     /// again but are in the totals already.
@@ -151,7 +152,7 @@ impl History {
 
     /// Takes what the disk had kept, if that could not be read at the start.
     pub fn handle_read_late(&mut self, kept: Snapshot) {
-        self.adopt(kept, self.snapshot());
+        self.adopt(kept, self.snapshot(), Join::Ordinary);
         self.copying = self.copying.take().map(|_| self.snapshot());
     }
 
@@ -163,6 +164,11 @@ impl History {
     /// Counts a bundle unless any of it has been counted, and yields receipts for its hosts.
     pub fn handle_bundle(&mut self, now_second: u64, bundle: Bundle) -> Vec<Down> {
         if !self.is_ready_for(now_second, &bundle) {
+            return Vec::new();
+        }
+        // If a host that follows fleet time is ahead, this clock is slow.
+        let last_counted = now_second.max(bundle.dated).saturating_add(MAX_AHEAD_SECONDS);
+        if self.refuses_as_misdated(&bundle, last_counted) {
             return Vec::new();
         }
         let contributors = &bundle.contributors;
@@ -186,7 +192,7 @@ impl History {
         if self.copying.is_some() {
             self.meanwhile.push(&bundle);
         }
-        let Bundle { contributors, cells, dated, resending } = bundle;
+        let Bundle { contributors, cells, resending, .. } = bundle;
         if cells.keys().any(|(_, job)| *job == ALL_BATCH) {
             self.state.books.dedup.note_attempts(&contributors);
         }
@@ -201,44 +207,25 @@ impl History {
         }
         let repeated = contributors.iter().any(|one| self.replaced.knows(one));
         let horizon = now_second + MAX_AHEAD_SECONDS;
-        // If a host that follows fleet time is ahead, this clock is slow.
-        let last_counted = now_second.max(dated).saturating_add(MAX_AHEAD_SECONDS);
         let Snapshot { books, store } = &mut self.state;
+        cells.iter().for_each(|(key, cell)| store.note_answers(*key, cell));
         let mut add = |second, job, more: Stored| match repeated {
             true => drop(store.add_in_memory(second, job, &more)),
             false => store.add(second, job, more),
         };
-        for Contributor { host, incarnation, closes, bad, .. } in contributors {
-            bad.into_iter().for_each(|window| self.breaches.handle_bad(window, &host));
-            let Some((second, jobs)) = closes.filter(|(second, _)| *second <= horizon) else {
-                continue;
-            };
-            books.correct(&host, (second, &jobs), &mut add);
-            let Some((old, last, jobs)) =
-                books.rosters.handle_closed((&host, incarnation), second, jobs)
-            else {
-                continue;
-            };
-            // A task that the new agent does not list may have served into its first second.
-            for job in beyond(&jobs, books.rosters.last_jobs(&host)) {
-                add(second, job, Stored { presumed: 1, ..Stored::default() });
-            }
-            // If the old agent's next second is still to come, the last that was heard here is whole.
-            if !resending.iter().any(|(it, closed)| *it == old && closed.contains(&(last + 1))) {
-                jobs.into_iter()
-                    .for_each(|job| add(last, job, Stored { doubted: 1, ..Stored::default() }));
+        let mut corrections = Corrections::default();
+        for one in &contributors {
+            one.bad.iter().for_each(|window| self.breaches.handle_bad(*window, &one.host));
+            if let Some((second, jobs)) = one.closes.as_ref().filter(|it| it.0 <= horizon) {
+                books.close(one, (*second, jobs), &resending, &mut corrections);
             }
         }
+        corrections.into_cells().for_each(|(second, job, more)| add(second, job, more));
         let vouches = vouches.into_iter().filter(|it| it.second <= last_counted);
         for Vouch { second, job, measured, spans_measured } in vouches {
             add(second, job, Cell { measured, spans_measured, ..Cell::default() }.into());
         }
         for ((second, job), cell) in cells {
-            if second > last_counted {
-                let count = if repeated { 0 } else { cell.series.requests().count() };
-                self.counts.misdated_requests = self.counts.misdated_requests.saturating_add(count);
-                continue;
-            }
             if second <= self.totalled && !(repeated && second <= self.totalled_from_replaced) {
                 let (total, last) = self.totals.entry(job).or_default();
                 total.merge(&cell);
@@ -247,6 +234,15 @@ impl History {
             add(second, job, cell.into());
         }
         receipts
+    }
+
+    /// Its hosts keep a bundle with seconds after `last_counted`, and send it until those have come.
+    fn refuses_as_misdated(&mut self, bundle: &Bundle, last_counted: u64) -> bool {
+        let ahead = bundle.cells.iter().rev().take_while(|((second, _), _)| *second > last_counted);
+        let requests = ahead.map(|(_, cell)| cell.series.requests().count());
+        let Some(requests) = requests.reduce(u64::saturating_add) else { return false };
+        self.counts.misdated_requests = self.counts.misdated_requests.saturating_add(requests);
+        true
     }
 
     /// Takes the services that have promises, so that their names outlast them. Call it once a second.
@@ -263,6 +259,11 @@ impl History {
             news.into_iter().for_each(|service| names.note(now_second, service));
             names.sweep(lived);
         }
+    }
+
+    /// Whether [`History::handle_ledger`] has any use for the host.
+    pub fn is_overdue(&self, now_second: u64, host: &HostName) -> bool {
+        self.state.books.rosters.is_overdue(now_second, host)
     }
 
     /// Takes each host that the ledger has, with the job of every measured task that runs there, so
@@ -403,7 +404,14 @@ impl History {
 
     /// Each job's requests since this replica started, up to a few seconds ago.
     pub fn totals(&self) -> Vec<(JobId, Cell)> {
-        self.totals.iter().map(|(job, (total, _))| (*job, total.clone())).collect()
+        self.totals.iter().map(|(job, (total, _))| (*job, total.cell())).collect()
+    }
+
+    /// Notes the promises that have no replica ready on a host that this server hears.
+    pub fn handle_unreached(&mut self, now_second: u64, jobs: impl Iterator<Item = JobId>) {
+        for job in jobs.filter(|_| self.behind_since.is_none()) {
+            self.state.store.add(now_second, job, Stored { unreachable: 1, ..Stored::default() });
+        }
     }
 
     /// Stops expecting the tasks of a host that an operator has removed.
@@ -419,6 +427,7 @@ impl History {
             skipped: *skipped,
             aged: dedup.aged(),
             filling: self.is_filling(),
+            is_newcomer: self.is_newcomer(),
         }
     }
 
@@ -474,6 +483,12 @@ impl History {
         Some(peer)
     }
 
+    /// What prepares the copy that [`History::poll_refill`] asked for.
+    pub fn joiner(&self) -> Joiner {
+        let before = self.copying.clone().unwrap_or_else(|| self.snapshot());
+        Joiner { before, standoff: self.standoff.clone() }
+    }
+
     /// Adopts the peer's history, if it could be had and is not the poorer, and returns the one that it replaces.
     pub fn finish_refill(&mut self, copy: Option<Snapshot>) -> Option<Snapshot> {
         let before = self.copying.take().unwrap_or_else(|| self.snapshot());
@@ -485,32 +500,32 @@ impl History {
             self.copy_began = None;
         }
         let copy = copy.filter(|copy| self.meanwhile.fits(&copy.books.dedup));
-        let ours = &before.books.dedup;
-        let Some(mut copy) = copy.filter(|copy| self.standoff.accepts(ours, &copy.books)) else {
+        let join = copy.as_ref().and_then(|copy| self.standoff.accepts(&before.books, &copy.books));
+        let Some((mut copy, join)) = copy.zip(join) else {
             self.meanwhile = Meanwhile::default();
             return None;
         };
         self.counts.refills += 1;
         copy.books.is_newcomer = self.is_newcomer();
-        let replaced = self.adopt(copy, before);
+        let replaced = self.adopt(copy, before, join);
         self.replay(replaced.books.settled.saturating_add(SETTLE_SECONDS));
         Some(replaced)
     }
 
     /// Goes on from `copy`, with all that is fuller in `before`, a cut of this history. Returns the
     /// history that it replaces.
-    fn adopt(&mut self, mut copy: Snapshot, before: Snapshot) -> Snapshot {
+    fn adopt(&mut self, mut copy: Snapshot, before: Snapshot, join: Join) -> Snapshot {
         let ours = &before.books.dedup;
         // The fuller of two cells may lack requests of deltas that it names. Such a history claims
         // no more than the copy did, so that no peer takes it, and it takes one that resends make whole.
-        let gained = match before.books.overlaps(&copy.books) {
-            true => 0,
-            false => ours.count_beyond(&copy.books.dedup, copy.books.settled),
-        };
+        let overlaps = join.overlaps(&before.books, &copy.books);
         let dedup = &mut copy.books.dedup;
-        dedup.admitted = dedup.admitted.saturating_add(gained).max(ours.admitted);
+        if !overlaps {
+            dedup.claim(ours, copy.books.settled);
+        }
+        dedup.admitted = dedup.admitted.max(ours.admitted);
         dedup.absorb(ours);
-        copy.store.succeed(&mut self.state.store, before.store);
+        copy.store.succeed(&mut self.state.store, before.store, overlaps);
         let replaced = std::mem::replace(&mut self.state, copy);
         // The ledger's tasks were sifted against the rosters that have just gone.
         for (host, jobs) in replaced.books.rosters.beyond(&self.state.books.rosters) {

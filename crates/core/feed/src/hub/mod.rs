@@ -2,6 +2,7 @@
 
 mod breach;
 mod checkpoint;
+mod corrections;
 mod debts;
 mod dedup;
 mod expected;
@@ -14,14 +15,15 @@ mod rosters;
 mod slice;
 mod store;
 mod stored;
+mod totals;
 mod tracker;
 
 pub use checkpoint::{Checkpoint, Header};
-pub use hearing::Hearsay;
+pub use hearing::{Hearsay, SILENT_AFTER};
 pub use history::{History, HistoryCounts};
 pub use names::{Named, Service};
 pub use reading::{Account, Reading, Shelf, Window};
-pub use refill::{HistoryPiece, Snapshot};
+pub use refill::{HistoryPiece, Joiner, Snapshot};
 pub use slice::{Slice, Tier};
 pub use store::{Excerpt, Recent};
 pub use stored::{Spell, Stored, Verdicts, Worst};

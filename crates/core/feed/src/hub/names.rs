@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, JobName, Promise};
+use tailbound_model::{JobId, JobKey, Promise};
 
 use super::slice::Tier;
+use crate::callee_of;
 
 /// Beyond this, names go once their windows are past being kept. A quiet cluster keeps those longer.
 const MANY_NAMES: usize = 20_000;
@@ -16,7 +17,7 @@ const MAX_NAMES: usize = 200_000;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Named {
     /// Its name.
-    pub name: JobName,
+    pub name: JobKey,
     /// Its latest promise.
     pub promise: Promise,
     /// Earlier windows under its number are another job's, from before a backup was restored.
@@ -29,6 +30,11 @@ pub struct Named {
 pub(super) struct Names(pub BTreeMap<JobId, Named>);
 
 impl Names {
+    /// The job whose requests a cell's number stands for, as its hosts or its callers saw them.
+    pub fn of_cell(&self, number: JobId) -> Option<&Named> {
+        self.0.get(&callee_of(number).unwrap_or(number))
+    }
+
     /// Whether [`Names::note`] would change anything.
     pub fn is_news(&self, now_second: u64, (job, name, promise): Service) -> bool {
         self.0.get(&job).is_none_or(|known| {
@@ -59,7 +65,7 @@ impl Names {
 }
 
 /// A job that has a promise.
-pub type Service<'a> = (JobId, &'a JobName, &'a Promise);
+pub type Service<'a> = (JobId, &'a JobKey, &'a Promise);
 
 #[test]
 fn names_last_as_long_as_their_windows_however_many_there_are() {

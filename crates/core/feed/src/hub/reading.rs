@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, JobName};
-use tailbound_sketch::{Summary, Which};
+use tailbound_model::{JobId, JobKey};
+use tailbound_sketch::{Summary, Tally, Which};
 
 use super::{
     expected::{Expected, Gap, overlap},
@@ -15,7 +15,7 @@ use super::{
     slice::{Slice, Tier},
     stored::{Spell, Stored, Sum, Verdicts},
 };
-use crate::{ALL_BATCH, Attempts, WindowQuery};
+use crate::{ALL_BATCH, Attempts, WindowQuery, called};
 
 /// A job's silent seconds are listed, as unmeasured windows, for this long.
 const SILENCE_LISTED_SECONDS: u64 = 3600;
@@ -60,6 +60,10 @@ pub struct Window {
     pub verdicts: Verdicts,
     /// Whether a host's part of it is overdue, so that a peer may have more.
     pub short: bool,
+    /// The seconds that had no request, and no replica ready on a host that this server heard.
+    pub unreachable_seconds: u64,
+    /// Of a called job: the counts of each second's worst caller, where the other callers contradicted it.
+    pub disputed: Box<[Tally]>,
 }
 
 impl Window {
@@ -79,15 +83,41 @@ impl Window {
 }
 
 /// Every promise, and all batch work, over one period.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Account {
     /// The seconds that it covers: those asked for, as far as they are kept and settled, and widened to
     /// whole rollups.
     pub seconds: Range<u64>,
-    /// Each promise that ran in them.
+    /// Each promise that ran in them, and then the same under [`called`] for those that routers called.
     pub services: Vec<(JobId, Named, Window)>,
     /// The batch attempts that ended in them.
     pub attempts: Attempts,
+}
+
+impl Account {
+    /// Takes what another replica's account of the seconds `from` on holds more of, unless its rollups
+    /// have widened it beyond this one.
+    pub fn keep_fullest(&mut self, theirs: Self, from: u64) {
+        if theirs.seconds.start < self.seconds.start.min(from)
+            || theirs.seconds.end > self.seconds.end
+        {
+            return;
+        }
+        self.seconds.start = self.seconds.start.min(theirs.seconds.start);
+        self.attempts = std::cmp::max_by_key(theirs.attempts, self.attempts, Attempts::count);
+        for service in theirs.services {
+            match self.services.binary_search_by_key(&service.0, |own| own.0) {
+                Err(at) => self.services.insert(at, service),
+                Ok(at) if self.services[at].2.sketch.count() < service.2.sketch.count() => {
+                    let own = &mut self.services[at].2;
+                    let unreachable_seconds =
+                        own.unreachable_seconds.max(service.2.unreachable_seconds);
+                    *own = Window { unreachable_seconds, ..service.2 };
+                }
+                Ok(_) => {}
+            }
+        }
+    }
 }
 
 /// The history at one moment, which can be read without holding it up.
@@ -244,7 +274,8 @@ impl Reading {
     fn finish(&self, mut building: Building, expected: &Expected, which: Which) -> Window {
         building.skip_to(building.seconds.end, (expected, self.settled));
         let all = building.sum.finish();
-        let (measured, Stored { cell, verdicts, .. }) = (all.measured(which), all);
+        let (measured, Stored { cell, verdicts, unreachable, disputed, .. }) =
+            (all.measured(which), all);
         let (sketch, at_port, unread) = match which {
             Which::Requests => {
                 (cell.series.requests(), cell.series.at_port(), cell.series.unread())
@@ -262,6 +293,8 @@ impl Reading {
             coverage: (measured / building.expected.max(1) as f64).min(1.0) * seen,
             measured,
             verdicts,
+            unreachable_seconds: unreachable,
+            disputed,
             short: building.short || start < self.blind_until,
         }
     }
@@ -272,10 +305,10 @@ impl Reading {
         let WindowQuery { job, from, to, step, which, ref started } = *query;
         let walk = Walk { shelf, range: from..to.max(from), step: step.max(1), job: Some(job) };
         let expected = self.expected(job, started);
-        let own_from = self.names.0.get(&job).map_or(0, |named| named.from);
+        let own_from = self.names.of_cell(job).map_or(0, |named| named.from);
         let mut all = Vec::<Building>::new();
         walk.all(self, &mut |_, tier, start, stored| {
-            if start < own_from {
+            if start < own_from || stored.is_taskless() {
                 return;
             }
             let taken = all.last().map_or(0, |last| last.seconds.end);
@@ -305,7 +338,7 @@ impl Reading {
     pub fn account(
         &self,
         range: Range<u64>,
-        only: Option<&JobName>,
+        only: Option<&JobKey>,
         started: &BTreeMap<JobId, Vec<u64>>,
         shelf: &impl Shelf,
     ) -> Account {
@@ -322,7 +355,7 @@ impl Reading {
                 return;
             }
             last = last.max(tier.seconds(start).end);
-            if self.names.0.get(&job).is_some_and(|named| start >= named.from) {
+            if self.names.of_cell(job).is_some_and(|named| start >= named.from) {
                 let (building, expected) = jobs.entry(job).or_insert_with(|| {
                     let started = started.get(&job).map_or(&[][..], Vec::as_slice);
                     (Building::new(from..end), self.expected(job, started))
@@ -332,16 +365,17 @@ impl Reading {
         };
         if let Some(name) = only {
             let namesakes = self.names.0.iter().filter(|(_, named)| named.name == *name);
-            for job in namesakes.map(|(job, _)| *job).chain([ALL_BATCH]) {
+            for job in namesakes.flat_map(|(job, _)| [*job, called(*job)]).chain([ALL_BATCH]) {
                 Walk { job: Some(job), range: walk.range.clone(), ..walk }.all(self, &mut add);
             }
         } else {
             walk.all(self, &mut add);
         }
         let service = |(job, (building, expected)): (JobId, (Building, Expected))| {
-            (job, self.names.0[&job].clone(), self.finish(building, &expected, Which::Requests))
+            let named = self.names.of_cell(job)?.clone();
+            Some((job, named, self.finish(building, &expected, Which::Requests)))
         };
-        let services = jobs.into_iter().map(service).collect();
+        let services = jobs.into_iter().filter_map(service).collect();
         Account {
             seconds: first.map_or(end..end, |first| first..last.max(first + 1)),
             services,

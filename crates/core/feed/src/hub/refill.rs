@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobId, Mono};
 
 use super::{
-    checkpoint::{Added, Header},
+    checkpoint::Header,
     debts::Debts,
     dedup::{Dedup, Sender},
     expected::{BeforeGap, Gap},
@@ -77,10 +77,10 @@ impl Comparison {
 
 /// Histories that each have deltas which the other lacks. Resends make one of them whole, if the
 /// hosts are there to send them. If not, the fuller of each two cells is the best that can be had.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Standoff(Option<Refusal>);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Refusal {
     /// Since when, by the peer's last settled second, no resend has changed the two counts.
     since: u64,
@@ -91,22 +91,37 @@ struct Refusal {
     we_lack: u64,
 }
 
+/// Why a copy is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Join {
+    /// The copy lacks nothing of ours, or the wait for resends is over.
+    Ordinary,
+    /// The two differ only in deltas that no agent holds any more, so no resend can improve on the join.
+    Final,
+}
+
 impl Standoff {
     /// Whether the last copy was refused.
     pub fn is_on(&self) -> bool {
         self.0.is_some()
     }
 
-    /// Whether to take a `copy` in place of a history with the deltas of `ours`.
-    pub fn accepts(&mut self, ours: &Dedup, copy: &Books) -> bool {
-        let (now, theirs) = (copy.settled, &copy.dedup);
+    /// Whether to take a `copy` in place of the replica's `own` history.
+    pub fn accepts(&mut self, own: &Books, copy: &Books) -> Option<Join> {
+        let (now, ours, theirs) = (copy.settled, &own.dedup, &copy.dedup);
         let they_lack = ours.count_beyond(theirs, now);
         let last = self.0.take().filter(|last| last.they_lack == they_lack);
         if they_lack == 0 {
-            return true;
+            return Some(Join::Ordinary);
         }
         let first = || Refusal { since: now, they_lack, theirs: theirs.clone(), we_lack: 0 };
         let mut refusal = last.unwrap_or_else(first);
+        let is_gone = |((start, host), _): (&Sender, u64)| {
+            [own, copy].iter().all(|books| books.rosters.has_outlived(host, *start))
+        };
+        if ours.each_beyond(theirs, now).chain(refusal.theirs.each_beyond(ours, now)).all(is_gone) {
+            return Some(Join::Final);
+        }
         let we_lack = refusal.theirs.count_beyond(ours, now);
         if std::mem::replace(&mut refusal.we_lack, we_lack) != we_lack {
             refusal.since = now;
@@ -115,7 +130,32 @@ impl Standoff {
         let patience =
             if ours.skipped > theirs.skipped { RESEND_SECONDS } else { STANDOFF_SECONDS };
         self.0 = (now.abs_diff(refusal.since) < patience).then_some(refusal);
-        self.0.is_none()
+        self.0.is_none().then_some(Join::Ordinary)
+    }
+}
+
+impl Join {
+    /// Whether the fuller of two cells may lack requests of the other.
+    pub fn overlaps(self, own: &Books, copy: &Books) -> bool {
+        self != Self::Final && own.overlaps(copy)
+    }
+}
+
+/// Joins a replica's own cells to a peer's copy. After a long split that takes seconds, so it needs no
+/// hold on the history.
+#[derive(Debug)]
+pub struct Joiner {
+    pub(super) before: Snapshot,
+    pub(super) standoff: Standoff,
+}
+
+impl Joiner {
+    /// Leaves [`super::History::finish_refill`] little to do with `copy`, and changes none of its results.
+    pub fn prepare(&mut self, copy: &mut Snapshot) {
+        if let Some(join) = self.standoff.accepts(&self.before.books, &copy.books) {
+            let overlaps = join.overlaps(&self.before.books, &copy.books);
+            copy.store.join_seconds(&self.before.store, overlaps);
+        }
     }
 }
 
@@ -132,7 +172,7 @@ pub(super) struct Meanwhile {
 impl Meanwhile {
     pub fn push(&mut self, bundle: &Bundle) {
         if self.bytes < MAX_MEANWHILE_BYTES {
-            let encoded = postcard::to_stdvec(bundle).expect("a bundle can be encoded");
+            let encoded = tailbound_codec::encode(bundle);
             self.bytes += encoded.capacity();
             self.encoded.push_back(encoded);
             let name = |one: &Contributor| ((one.incarnation, one.host.clone()), one.sequence);
@@ -156,7 +196,7 @@ impl Meanwhile {
             self.bytes -= encoded.capacity();
             self.names.pop_front();
             // Its hosts resend one that does not read back.
-            bundles.extend(postcard::from_bytes::<Bundle>(&encoded));
+            bundles.extend(tailbound_codec::decode::<Bundle>(&encoded));
         }
         bundles
     }
@@ -176,10 +216,8 @@ pub(super) struct Books {
     pub names: Arc<Names>,
     /// The last second whose expected tasks have been worked out.
     pub settled: u64,
-    #[serde(skip)]
-    pub before_gap: BeforeGap,
+    pub before_gaps: Vec<BeforeGap>,
     /// Whether its disk began empty, and has not yet been seen to hold what its peers do.
-    #[serde(skip)]
     pub is_newcomer: bool,
 }
 
@@ -189,7 +227,7 @@ impl Books {
         let jobs = |of: &Self, beyond: &Self| -> BTreeSet<JobId> {
             let hosts = of.dedup.hosts_beyond(&beyond.dedup);
             let batch = of.dedup.has_attempts_beyond(&beyond.dedup).then_some(ALL_BATCH);
-            hosts.flat_map(|host| of.rosters.last_jobs(host)).copied().chain(batch).collect()
+            hosts.flat_map(|host| of.rosters.recent_jobs(host)).chain(batch).collect()
         };
         !jobs(self, other).is_disjoint(&jobs(other, self))
     }
@@ -221,12 +259,6 @@ impl Snapshot {
             rolled_until,
             blind_until,
             starts: self.store.slices.keys().copied().collect(),
-            added: Added {
-                last_attempts: self.books.dedup.last_attempts(),
-                before_gap: self.books.before_gap.clone(),
-                is_newcomer: self.books.is_newcomer,
-                marks: self.books.dedup.marks.clone(),
-            },
         }
     }
 

@@ -3,7 +3,10 @@
 //! A host that has not closed a second is taken to have run what it ran when it last closed one,
 //! and whatever else the ledger then had running on it.
 
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, HashMap},
+    mem,
+};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation, JobId};
@@ -30,6 +33,12 @@ struct Roster {
     jobs: Vec<JobId>,
     /// Before this second it had no jobs, and so nothing to report.
     busy_from: u64,
+    /// Other jobs that it has listed, each with the last second known to have had it.
+    #[serde(default)]
+    former: BTreeMap<JobId, u64>,
+    /// The earlier starts of which its agent still held deltas when it closed `latest`.
+    #[serde(default)]
+    inherited: Vec<Incarnation>,
 }
 
 static STRANGER: Roster = Roster {
@@ -39,10 +48,15 @@ static STRANGER: Roster = Roster {
     closed: 0,
     jobs: Vec::new(),
     busy_from: 0,
+    former: BTreeMap::new(),
+    inherited: Vec::new(),
 };
 
 /// What is left of `jobs` when each of `listed` is taken out once.
 pub(super) fn beyond(jobs: &[JobId], listed: &[JobId]) -> Vec<JobId> {
+    if jobs == listed {
+        return Vec::new();
+    }
     let mut rest = jobs.to_vec();
     for job in listed {
         if let Some(at) = rest.iter().position(|other| other == job) {
@@ -58,6 +72,14 @@ impl Roster {
         back >= u64::BITS.into() || self.closed >> back & 1 == 1
     }
 
+    fn remember(&mut self, jobs: &[JobId], second: u64) {
+        for job in jobs {
+            let last = self.former.entry(*job).or_default();
+            *last = second.max(*last);
+        }
+        self.former.retain(|_, last| self.latest.saturating_sub(*last) <= MEMORY_SECONDS);
+    }
+
     fn jobs_in(&self, second: u64) -> &[JobId] {
         if self.written_off || second < self.busy_from { &[] } else { &self.jobs }
     }
@@ -65,7 +87,8 @@ impl Roster {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Rosters {
-    hosts: BTreeMap<HostName, Roster>,
+    /// Its order reaches no result.
+    hosts: HashMap<HostName, Roster>,
     /// Each job's tasks over all rosters.
     tasks: BTreeMap<JobId, u64>,
     /// Tasks that a host has stopped listing, and the second in which it did, until that is settled. They
@@ -79,6 +102,7 @@ impl Rosters {
     pub fn handle_closed(
         &mut self,
         (host, incarnation): (&HostName, Incarnation),
+        inherited: Vec<Incarnation>,
         second: u64,
         jobs: Vec<JobId>,
     ) -> Option<(Incarnation, u64, Vec<JobId>)> {
@@ -86,10 +110,15 @@ impl Rosters {
         let shifted = |bits: u64, by: u64| bits.unbounded_shl(by.min(64) as u32);
         if let Some(back) = roster.latest.checked_sub(second) {
             roster.closed |= shifted(1, back);
+            roster.remember(&beyond(&jobs, &roster.jobs), second);
             return None;
         }
+        roster.inherited = inherited;
         let earlier = roster.incarnation.replace(incarnation).filter(|it| *it != incarnation);
         let cut_short = earlier.map(|earlier| (earlier, roster.latest, roster.jobs.clone()));
+        if roster.jobs != jobs {
+            roster.remember(&beyond(&roster.jobs, &jobs), roster.latest);
+        }
         if roster.jobs.is_empty() {
             roster.busy_from = second;
         }
@@ -120,9 +149,32 @@ impl Rosters {
         self.hosts.contains_key(host)
     }
 
-    /// What the host ran at its last word, however long ago.
-    pub fn last_jobs(&self, host: &HostName) -> &[JobId] {
-        &self.hosts.get(host).unwrap_or(&STRANGER).jobs
+    /// Whether another start of the host's agent has taken over, and has said that it holds no delta of `start`.
+    pub fn has_outlived(&self, host: &HostName, start: Incarnation) -> bool {
+        let roster = self.hosts.get(host).unwrap_or(&STRANGER);
+        roster.incarnation.is_some_and(|it| it != start) && !roster.inherited.contains(&start)
+    }
+
+    /// The latest second that the host has closed.
+    pub fn latest(&self, host: &HostName) -> u64 {
+        self.hosts.get(host).unwrap_or(&STRANGER).latest
+    }
+
+    /// Every job of which the host may still hold deltas.
+    pub fn recent_jobs(&self, host: &HostName) -> impl Iterator<Item = JobId> {
+        let roster = self.hosts.get(host).unwrap_or(&STRANGER);
+        roster.jobs.iter().chain(roster.former.keys()).copied()
+    }
+
+    /// The job of each task that the host is taken to run in a `second` that is not settled.
+    pub fn presumed(&self, host: &HostName, second: u64) -> Vec<JobId> {
+        let dropped = self.dropped_after(second).filter(|it| it.0 == host).map(|(_, job)| job);
+        let listed = self.hosts.get(host).unwrap_or(&STRANGER).jobs_in(second);
+        listed.iter().copied().chain(dropped).collect()
+    }
+
+    pub fn is_overdue(&self, now_second: u64, host: &HostName) -> bool {
+        now_second.saturating_sub(self.latest(host)) > OVERDUE_SECONDS
     }
 
     /// Picks the hosts of which the ledger knows more than their rosters. It reads the jobs only of
@@ -186,10 +238,10 @@ impl Rosters {
     }
 
     /// Each host that has not closed `second`, with the job of each task that it is taken to run.
-    pub fn absent(&self, second: u64, running: &Running) -> Running {
+    pub fn absent(&self, second: u64, running: &Running) -> HashMap<HostName, Vec<JobId>> {
         let silent = self.hosts.iter().filter(|(_, roster)| !roster.has_closed(second));
         let busy = silent.filter(|(_, roster)| !roster.jobs_in(second).is_empty());
-        let mut absent: Running =
+        let mut absent: HashMap<_, _> =
             busy.map(|(host, roster)| (host.clone(), roster.jobs_in(second).to_vec())).collect();
         let owes = |host| self.hosts.get(host).is_some_and(|it: &Roster| !it.has_closed(second));
         let dropped = self.dropped_after(second).filter(|(host, _)| owes(*host));
@@ -248,7 +300,7 @@ impl Rosters {
 fn a_second_that_a_returning_host_skips_is_owed_by_the_tasks_that_it_had_before() {
     let (mut rosters, host) = (Rosters::default(), "h".parse().unwrap());
     let mut owing_after = |second, tasks| {
-        rosters.handle_closed((&host, Incarnation(1)), second, vec![JobId(1); tasks]);
+        rosters.handle_closed((&host, Incarnation(1)), Vec::new(), second, vec![JobId(1); tasks]);
         rosters.absent(149, &Running::new()).into_values().flatten().count()
     };
     let closes = [(100, 3), (150, 3), (151, 1), (149, 3)];

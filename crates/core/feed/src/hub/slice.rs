@@ -10,8 +10,9 @@ use tailbound_model::JobId;
 
 use super::stored::{Stored, Sum};
 
-/// With its key and checksum, a page fits one 4 KiB block of the disk.
-const PAGE_BYTES: usize = 4032;
+/// With its key, mark and checksum, a page fits one 4 KiB block of the disk.
+const PAGE_BYTES: usize = 4030;
+const USUAL_CELL_BYTES: usize = 512;
 const CHECKED: &str = "cells are checked when they are packed or received";
 
 /// How long a slice is.
@@ -86,7 +87,8 @@ impl Slice {
         let wanted = |record: &Option<Record>| {
             job.zip(record.as_ref()).is_none_or(|(job, record)| record.job == job)
         };
-        let decode = |record: Record| Some((record.job, postcard::from_bytes(record.cell).ok()?));
+        let decode =
+            |record: Record| Some((record.job, tailbound_codec::decode(record.cell).ok()?));
         records(page).filter(wanted).map(|record| decode(record?)).collect()
     }
 
@@ -117,8 +119,9 @@ impl Slice {
             .merge(more);
     }
 
-    /// Itself with each cell of `other` that is fuller than its own, if there is one.
-    pub fn with_fuller_cells_of(&self, other: &Self) -> Option<Self> {
+    /// Itself with each cell of `other` that is fuller than its own, if anything changes. If the two
+    /// `overlap`, two cells that differ may be of different tasks, so the one that is kept expects those of both.
+    pub fn with_fuller_cells_of(&self, other: &Self, overlap: bool) -> Option<Self> {
         if self == other {
             return None;
         }
@@ -130,13 +133,20 @@ impl Slice {
         };
         let packed = other.unchanged().filter(differs).map(|it| (it.job, Cow::Owned(it.stored())));
         let loose = other.loose.iter().map(|(job, stored)| (*job, Cow::Borrowed(stored)));
-        let is_fuller = |(job, stored): &(JobId, Cow<Stored>)| {
-            stored.fullness() > self.get(*job).map_or([0; 4], |own| own.fullness())
+        let join = |(job, other): (JobId, Cow<Stored>)| {
+            let own = self.get(job).unwrap_or_default();
+            let is_fuller = other.fullness() > own.fullness();
+            let (fuller, poorer) = if is_fuller { (other, own) } else { (own, other) };
+            let may_lack = overlap && fuller.cell != poorer.cell;
+            let both = fuller.cell.tasks.saturating_add(poorer.cell.tasks).max(poorer.expected());
+            let unknown = if may_lack { both.saturating_sub(fuller.expected()) } else { 0 };
+            let presumed = fuller.presumed.saturating_add(unknown);
+            (is_fuller || unknown > 0).then(|| (job, Stored { presumed, ..fuller.into_owned() }))
         };
-        let mut fuller = packed.chain(loose).filter(is_fuller).peekable();
-        fuller.peek()?;
+        let mut joined = packed.chain(loose).filter_map(join).peekable();
+        joined.peek()?;
         let mut merged = self.clone();
-        merged.loose.extend(fuller.map(|(job, stored)| (job, stored.into_owned())));
+        merged.loose.extend(joined);
         Some(merged)
     }
 
@@ -176,17 +186,21 @@ impl Slice {
         self.loose.is_empty()
     }
 
+    pub(super) fn loose_cells(&self) -> usize {
+        self.loose.len()
+    }
+
     /// The same cells, all packed.
     pub fn packed(&self) -> Self {
-        let encode = |stored| postcard::to_stdvec(stored).expect("a cell can be encoded");
+        let encode = |stored| tailbound_codec::append(stored, Vec::with_capacity(USUAL_CELL_BYTES));
         let changed: Vec<_> =
             self.loose.iter().map(|(job, stored)| (*job, encode(stored))).collect();
         let changed = changed.iter().map(|(job, cell)| Record { job: *job, cell });
         let mut records: Vec<_> = self.unchanged().chain(changed).collect();
         records.sort_by_key(|record| record.job);
         let weigh = |total: u64, stored: &Stored| total.saturating_add(stored.weight());
-        let replaced = self.loose.keys().filter_map(|job| self.packed.get(*job));
-        let replaced = replaced.fold(0, |total, stored| weigh(total, &stored));
+        let replaced = self.packed.records().filter(|record| self.loose.contains_key(&record.job));
+        let replaced = replaced.fold(0, |total, record| weigh(total, &record.stored()));
         let weight = self.loose.values().fold(self.packed.weight.saturating_sub(replaced), weigh);
         let mut bad: Vec<_> = self.bad_cells().map(|(job, _)| job).collect();
         bad.sort_unstable();
@@ -208,18 +222,13 @@ impl FromIterator<(JobId, Stored)> for Slice {
 #[derive(Serialize, Deserialize)]
 struct Record<'a> {
     job: JobId,
-    #[serde(serialize_with = "as_bytes")]
+    #[serde(with = "tailbound_codec::bytes")]
     cell: &'a [u8],
-}
-
-/// Without this, serde writes a slice byte by byte.
-fn as_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
 }
 
 impl Record<'_> {
     fn stored(&self) -> Stored {
-        postcard::from_bytes(self.cell).expect(CHECKED)
+        tailbound_codec::decode(self.cell).expect(CHECKED)
     }
 }
 
@@ -238,7 +247,7 @@ impl Page {
 /// Ends with `None` at the first record that is damaged.
 fn records(mut rest: &[u8]) -> impl Iterator<Item = Option<Record<'_>>> {
     std::iter::from_fn(move || {
-        let taken = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest).ok())?;
+        let taken = (!rest.is_empty()).then(|| tailbound_codec::take(rest).ok())?;
         let (record, after) = taken.unzip();
         rest = after.unwrap_or_default();
         Some(record)
@@ -259,7 +268,7 @@ impl Packed {
     fn checked(records: &[Record]) -> Option<Self> {
         let (mut weight, mut bad) = (0u64, Vec::new());
         for record in records {
-            let stored = postcard::from_bytes::<Stored>(record.cell).ok()?;
+            let stored = tailbound_codec::decode::<Stored>(record.cell).ok()?;
             weight = weight.saturating_add(stored.weight());
             bad.extend(stored.is_bad().then_some(record.job));
         }
@@ -267,9 +276,9 @@ impl Packed {
     }
 
     fn of(records: &[Record], weight: u64, bad: Vec<JobId>) -> Self {
-        let mut pages: Vec<Page> = Vec::new();
+        let (mut pages, mut encoded) = (Vec::<Page>::new(), Vec::new());
         for record in records {
-            let encoded = postcard::to_stdvec(record).expect("a record can be encoded");
+            encoded = tailbound_codec::append(record, encoded);
             let page = match pages.last_mut() {
                 Some(page) if page.records.len() + encoded.len() <= PAGE_BYTES => page,
                 _ => pages.push_mut(Page {
@@ -277,7 +286,7 @@ impl Packed {
                     records: Vec::with_capacity(PAGE_BYTES.max(encoded.len())),
                 }),
             };
-            page.records.extend(encoded);
+            page.records.append(&mut encoded);
         }
         // Or a cluster with a few services would pay for a page a second.
         if let [only] = &mut pages[..] {
@@ -335,7 +344,7 @@ mod tests {
             if random.random_ratio(1, 10) {
                 slice = slice.packed();
             }
-            let sent = postcard::from_bytes(&postcard::to_stdvec(&slice).unwrap()).unwrap();
+            let sent = tailbound_codec::decode(&tailbound_codec::encode(&slice)).unwrap();
             assert_eq!(slice, sent);
 
             let mut cells: Vec<_> = slice.cells().collect();
@@ -350,12 +359,12 @@ mod tests {
 
     #[test]
     fn damaged_cells_are_turned_away_on_arrival() {
-        let cell = &postcard::to_stdvec(&Stored::default()).unwrap()[..];
+        let cell = &tailbound_codec::encode(&Stored::default())[..];
         let accepts = |jobs: [u64; 2], cell| {
             let records = jobs.map(|job| Record { job: JobId(job), cell });
-            postcard::from_bytes::<Packed>(&postcard::to_stdvec(&records[..]).unwrap()).is_ok()
+            tailbound_codec::decode::<Packed>(&tailbound_codec::encode(&records[..])).is_ok()
         };
         assert!(accepts([1, 2], cell));
-        assert!(!accepts([2, 1], cell) && !accepts([1, 1], cell) && !accepts([1, 2], &cell[..4]));
+        assert!(!accepts([2, 1], cell) && !accepts([1, 1], cell) && !accepts([1, 2], &[0xa1]));
     }
 }

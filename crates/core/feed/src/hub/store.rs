@@ -19,6 +19,7 @@ use super::{
     slice::{Slice, Tier},
     stored::{Stored, Sum},
 };
+use crate::{Cell, callee_of};
 
 const MINUTE: u64 = 60;
 const SECONDS_KEPT: u64 = 2 * 3600;
@@ -34,9 +35,17 @@ const SECONDS_LOOSE: u64 = 10;
 /// More than one, so that a minute is added up before it is due.
 const SECONDS_PREPARED_PER_TRIM: usize = 2;
 
-/// Late cells that wait for a checkpoint: about 100 MiB. Past it, their minutes cannot be split again.
+/// A trim packs slices of about this many cells, newest first. A backlog arrives in that order, so the
+/// others would soon change again.
+const CELLS_PACKED_PER_TRIM: usize = 40_000;
+/// A minute that has changed since it was added up is not added up again at once, if it is larger than this.
+const BYTES_ADDED_AT_ONCE: usize = 16 << 20;
+/// Over the budget, a minute's seconds stay this long while they are added up, or await a backlog.
+const SECONDS_AWAITED: u64 = 300;
+
+/// Late cells that wait for a checkpoint: about 100 MiB. Past it, late deltas wait with their senders.
 const MAX_LATE: usize = 200_000;
-/// The same for slices that left memory before they could be written.
+/// Slices that left memory before they could be written.
 const MAX_RETIRED: usize = 600;
 
 fn minutes_share(max_bytes: usize) -> usize {
@@ -56,7 +65,7 @@ pub struct Excerpt {
 pub struct Recent {
     /// Its requests and spans.
     pub series: Series,
-    /// From the first second in which it had a task.
+    /// The seconds for which any of its hosts has reported.
     pub seconds: u64,
     /// The share of its task-seconds whose requests were measured.
     pub coverage: f64,
@@ -65,11 +74,12 @@ pub struct Recent {
 impl Excerpt {
     /// Merges the job's seconds.
     pub fn of(&self, job: JobId) -> Recent {
-        let (mut sum, mut first) = (Sum::default(), None);
+        let (mut sum, mut seconds) = (Sum::default(), 0);
         let (mut expected, mut tasks, mut reached) = (0u64, 0, self.end);
         for (second, stored) in self.slices.iter().filter_map(|(at, it)| Some((*at, it.get(job)?)))
         {
-            first.get_or_insert(second);
+            seconds +=
+                u64::from(stored.cell.tasks > 0 || !stored.cell.series.requests().is_empty());
             // Until a second is settled, its silent hosts are not noted in it.
             let skipped = second.saturating_sub(reached.max(self.settled + 1));
             expected = expected.saturating_add(skipped.saturating_mul(tasks));
@@ -81,11 +91,7 @@ impl Excerpt {
         let expected = expected.saturating_add(skipped.saturating_mul(tasks)).max(1);
         let all = sum.finish();
         let coverage = (all.measured(Which::Requests) / expected as f64).min(1.0);
-        Recent {
-            series: all.cell.series,
-            seconds: first.map_or(0, |first| self.end - first),
-            coverage,
-        }
+        Recent { series: all.cell.series, seconds, coverage }
     }
 }
 
@@ -114,9 +120,7 @@ impl Unwritten {
     }
 
     fn add_late(&mut self, tier: Tier, second: u64, job: JobId, more: &Stored) {
-        if tier == Tier::Minute || self.late.len() < MAX_LATE {
-            self.late.entry((tier, tier.start(second), job)).or_default().merge(more);
-        }
+        self.late.entry((tier, tier.start(second), job)).or_default().merge(more);
     }
 }
 
@@ -128,10 +132,14 @@ pub(super) struct Store {
     /// A whole minute.
     pub rolled_until: u64,
     next_minute: Rollup,
+    /// Whether hosts owe more of that minute than could wait for the disk.
+    awaits_backlog: bool,
     /// Seconds before this one lack an unknown share of their requests.
     pub blind_until: u64,
     /// The ends of the slices on disk that are dated after the present, since time has stepped back.
     pub ahead: BTreeSet<u64>,
+    /// In a copy of a peer's store, the seconds of ours that have been joined to it already.
+    joined: BTreeMap<u64, Arc<Slice>>,
     /// `None` without a disk.
     unwritten: Option<Unwritten>,
 }
@@ -163,10 +171,21 @@ impl Store {
         }
     }
 
+    /// A second in which the callers of a job were answered is not one in which it was unreachable.
+    pub fn note_answers(&mut self, (second, number): (u64, JobId), cell: &Cell) {
+        let requests = cell.series.requests();
+        if let Some(job) = callee_of(number).filter(|_| requests.count() > requests.errors())
+            && second >= self.rolled_until
+            && self.get(second, job).is_some_and(|it| it.unreachable > 0 && !it.was_answered)
+        {
+            self.add(second, job, Stored { was_answered: true, ..Stored::default() });
+        }
+    }
+
     /// Whether so much waits for the disk that no more can be taken for `second`.
     pub fn is_clogged_at(&self, second: u64) -> bool {
-        second < self.live_from()
-            && self.unwritten.as_ref().is_some_and(|it| it.late.len() >= 2 * MAX_LATE)
+        second < self.rolled_until
+            && self.unwritten.as_ref().is_some_and(|it| it.late.len() >= MAX_LATE)
     }
 
     /// As [`Store::add`], for what the seconds that are on disk alone may hold already.
@@ -297,16 +316,20 @@ impl Store {
     pub fn trim(&mut self, max_bytes: usize, settled: u64, surely_past: u64) {
         self.ahead = self.ahead.split_off(&settled);
         let packed_until = settled.saturating_sub(SECONDS_LOOSE);
-        for (_, slice) in self.slices.range_mut(..packed_until) {
-            if !slice.is_packed() {
+        let mut packed = 0;
+        for (_, slice) in self.slices.range_mut(..packed_until).rev() {
+            if !slice.is_packed() && packed < CELLS_PACKED_PER_TRIM {
+                packed += slice.loose_cells();
                 *slice = Arc::new(slice.packed());
             }
         }
-        self.prepare_roll_up(packed_until);
+        if !self.awaits_backlog {
+            self.prepare_roll_up(packed_until);
+        }
         let crowded = self.bytes() > max_bytes;
         if let Some((&oldest, _)) = self.slices.range(self.rolled_until..).next()
             && (surely_past.saturating_sub(oldest) > SECONDS_KEPT + MINUTE
-                || crowded && settled.saturating_sub(oldest) > SECONDS_ALWAYS_KEPT + MINUTE)
+                || crowded && self.may_make_way(oldest, settled))
         {
             self.roll_up(oldest - oldest % MINUTE);
         }
@@ -316,6 +339,22 @@ impl Store {
         {
             self.shelve(oldest..oldest + 1);
         }
+    }
+
+    /// Takes how many cells hosts owe for the seconds that will be rolled up next.
+    pub fn note_owed(&mut self, owed: impl FnOnce(Range<u64>) -> u64) {
+        let oldest = self.slices.range(self.rolled_until..).next();
+        let minute = oldest.map(|(second, _)| Tier::Minute.seconds(Tier::Minute.start(*second)));
+        self.awaits_backlog = minute.is_some_and(|minute| owed(minute) > MAX_LATE as u64);
+    }
+
+    /// Whether the minute of the `oldest` second may be rolled up before its time.
+    fn may_make_way(&self, oldest: u64, settled: u64) -> bool {
+        let seconds = self.slices.range(oldest..Tier::Minute.start(oldest) + MINUTE);
+        let left: usize = seconds.skip(self.next_minute.seconds.len()).map(|it| it.1.bytes()).sum();
+        let waits = self.awaits_backlog || left > BYTES_ADDED_AT_ONCE;
+        settled.saturating_sub(oldest)
+            > if waits { SECONDS_AWAITED } else { SECONDS_ALWAYS_KEPT + MINUTE }
     }
 
     /// Leaves the minutes that begin in `range` to the disk.
@@ -372,9 +411,24 @@ impl Store {
         last.map_or(0, |(start, _)| start + 1).max(self.rolled_until.min(second))
     }
 
+    /// Does the slow part of [`Store::succeed`] beforehand, for the seconds that neither store has rolled up.
+    pub fn join_seconds(&mut self, before: &Self, overlap: bool) {
+        for (&start, slice) in before.slices.range(self.rolled_until.max(before.rolled_until)..) {
+            self.join(start, slice, overlap);
+            self.joined.insert(start, slice.clone());
+        }
+    }
+
+    fn join(&mut self, start: u64, ours: &Slice, overlap: bool) {
+        let theirs = self.slices.entry(start).or_default();
+        if let Some(fuller) = theirs.with_fuller_cells_of(ours, overlap) {
+            *theirs = Arc::new(fuller.packed());
+        }
+    }
+
     /// Has this copy of a peer's store take the place of `ours`, and keep each cell of `before`, an
-    /// earlier cut of ours, that is fuller than the peer's.
-    pub fn succeed(&mut self, ours: &mut Self, mut before: Self) {
+    /// earlier cut of ours, that is fuller than the peer's. If the two `overlap`, neither cell may be whole.
+    pub fn succeed(&mut self, ours: &mut Self, mut before: Self, overlap: bool) {
         self.ahead.append(&mut ours.ahead);
         if let Some(old) = ours.unwritten.take() {
             self.attach_disk(false);
@@ -393,12 +447,11 @@ impl Store {
         }
         let first_second = before.rolled_until;
         before.roll_up_before(self.rolled_until);
-        let live_from = self.live_from();
+        let (live_from, joined) = (self.live_from(), mem::take(&mut self.joined));
         for (start, slice) in before.slices {
             if start >= live_from {
-                let theirs = self.slices.entry(start).or_default();
-                if let Some(fuller) = theirs.with_fuller_cells_of(&slice) {
-                    *theirs = Arc::new(fuller);
+                if !joined.get(&start).is_some_and(|it| Arc::ptr_eq(it, &slice)) {
+                    self.join(start, &slice, overlap);
                 }
                 self.unwritten.iter_mut().for_each(|it| _ = it.changed.insert(start));
             } else if let Some(unwritten) = &mut self.unwritten
@@ -465,7 +518,6 @@ mod tests {
     use tailbound_sketch::Recorder;
 
     use super::*;
-    use crate::Cell;
 
     /// As in a real cluster, so that every minute's worst second takes the same room.
     const START: u64 = 1_800_000_000;
@@ -523,6 +575,20 @@ mod tests {
         assert!(store.rolled_until > START);
         let all = store.excerpt(0..u64::MAX, 0);
         assert_eq!([1, 2].map(|job| all.of(JobId(job)).series.requests().count()), [600, 600]);
+    }
+
+    #[test]
+    fn seconds_that_await_a_large_backlog_stay_over_the_budget_for_five_minutes() {
+        let rolled_up_after = |owed: u64| {
+            let mut store = Store::default();
+            (0..).find(|age| {
+                store.add(START + age, JobId(1), one_request());
+                store.note_owed(|_| owed);
+                store.trim(1000, START + age, START + age);
+                store.rolled_until > START
+            })
+        };
+        assert_eq!([1000, 1_000_000].map(rolled_up_after), [Some(106), Some(301)]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::Quantile;
-use tailbound_sketch::{SeriesSum, Which};
+use tailbound_sketch::{SeriesSum, Tally, Which};
 
 use crate::Cell;
 
@@ -114,6 +114,16 @@ pub struct Stored {
     pub(super) doubted: u64,
     /// Empty for a second, whose verdict is worked out when it is asked for.
     pub(super) verdicts: Verdicts,
+    /// The seconds in which this server found no replica ready on a host that it heard. A sum keeps
+    /// only those that had no requests, and in which no caller was answered.
+    #[serde(default)]
+    pub(super) unreachable: u64,
+    /// Whether callers were answered in a second that is `unreachable`.
+    #[serde(default)]
+    pub(super) was_answered: bool,
+    /// Of a called job's rollup: the counts of each second's worst caller, where the others contradicted it.
+    #[serde(default)]
+    pub(super) disputed: Box<[Tally]>,
 }
 
 impl From<Cell> for Stored {
@@ -126,6 +136,11 @@ impl Stored {
     /// The task-seconds that should have reported.
     pub(super) fn expected(&self) -> u64 {
         self.cell.tasks.saturating_add(self.presumed.saturating_sub(self.excused))
+    }
+
+    /// Whether it tells only that the job had no replica to measure.
+    pub(super) fn is_taskless(&self) -> bool {
+        self.unreachable > 0 && self.weight() == 0 && self.presumed == 0 && self.excused == 0
     }
 
     /// The task-seconds that a gap expects wrongly.
@@ -145,7 +160,7 @@ impl Stored {
     /// Grows with everything that is counted, and adds up over a stretch. No replica counts anything
     /// twice, so of two replicas' cells the heavier is the truer.
     pub(super) fn weight(&self) -> u64 {
-        let Cell { series, tasks, measured, spans_measured, attempts } = &self.cell;
+        let Cell { series, tasks, measured, spans_measured, attempts, .. } = &self.cell;
         let counts = [series.requests().count(), series.spans().count(), attempts.count()];
         counts.into_iter().chain([*tasks, *measured, *spans_measured]).fold(0, u64::saturating_add)
     }
@@ -167,12 +182,15 @@ impl Stored {
         if self.verdicts.busy_seconds == 0 {
             self.verdicts.clone_from(&other.verdicts);
         }
-        self.cell.series.merge(&other.cell.series);
+        self.cell.merge(&other.cell);
+        self.was_answered |= other.was_answered;
+        self.unreachable = self.unreachable.max(other.unreachable);
         self.add_counts(other);
     }
 
+    /// Adds the counts that are not in its cell.
     fn add_counts(&mut self, other: &Self) {
-        self.cell.add_counts(&other.cell);
+        other.disputed.iter().for_each(|tally| tally.add_to(&mut self.disputed));
         self.presumed = self.presumed.saturating_add(other.presumed);
         self.excused = self.excused.saturating_add(other.excused);
         self.doubted = self.doubted.saturating_add(other.doubted);
@@ -190,7 +208,14 @@ impl Sum {
     /// Adds the cell of a second, which is judged here, or else of a rollup.
     pub fn add(&mut self, second: Option<u64>, stored: &Stored) {
         self.series.add(&stored.cell.series);
+        self.rest.cell.add_counts(&stored.cell);
         self.rest.add_counts(stored);
+        if second.is_some() {
+            stored.cell.disputed().for_each(|tally| tally.add_to(&mut self.rest.disputed));
+        }
+        if second.is_none() || stored.cell.series.requests().is_empty() && !stored.was_answered {
+            self.rest.unreachable = self.rest.unreachable.saturating_add(stored.unreachable);
+        }
         match second {
             Some(second) => self.rest.verdicts.extend(&Verdicts::of_second(second, &stored.cell)),
             None => self.rest.verdicts.extend(&stored.verdicts),
@@ -201,4 +226,42 @@ impl Sum {
         self.rest.cell.series = self.series.series();
         self.rest
     }
+}
+
+#[test]
+fn a_second_with_requests_is_not_unreachable_whatever_the_server_heard() {
+    let mut recorder = tailbound_sketch::Recorder::default();
+    recorder.record(Duration::from_millis(1), false);
+    let series = tailbound_sketch::Series::of_spans(recorder.summary());
+    let idle = Stored { unreachable: 1, ..Stored::default() };
+    let busy = Stored { cell: Cell { series, ..Cell::default() }, ..idle.clone() };
+    let (mut minute, mut hour) = (Sum::default(), Sum::default());
+    (0..).zip([&idle, &busy, &idle]).for_each(|(second, stored)| minute.add(Some(second), stored));
+    hour.add(None, &minute.finish());
+    assert_eq!(hour.finish().unreachable, 2);
+}
+
+#[test]
+fn a_rollup_sets_aside_only_a_caller_that_the_others_contradict() {
+    let target = tailbound_model::Target { quantile: Quantile::P99, latency: Duration::MAX };
+    let disputed = |callers: &[(u64, u64)]| {
+        let (mut second, mut minute) = (Stored::default(), Sum::default());
+        for &(failed, good) in callers {
+            let mut recorder = tailbound_sketch::Recorder::new(&[target]);
+            recorder.record_many(Duration::ZERO, true, failed);
+            recorder.record_many(Duration::ZERO, false, good);
+            let series = tailbound_sketch::Series::of_spans(recorder.summary());
+            second.merge(
+                &Cell { series, worst_caller: recorder.tallies().into(), ..Cell::default() }.into(),
+            );
+        }
+        (0..2).for_each(|at| minute.add(Some(at), &second));
+        let mut hour = Sum::default();
+        hour.add(None, &minute.finish());
+        hour.finish().disputed.first().map_or(0, |tally| tally.missed)
+    };
+    assert_eq!(disputed(&[(0, 100), (50, 50), (1, 99)]), 100);
+    assert_eq!(disputed(&[(50, 50)]), 0);
+    assert_eq!(disputed(&[(50, 50), (40, 60), (0, 100)]), 0);
+    assert_eq!(disputed(&[(500, 9500), (0, 10)]), 0, "ten requests are too few to contradict it");
 }

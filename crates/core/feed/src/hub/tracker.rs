@@ -3,7 +3,7 @@
 use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 
 use tailbound_model::{HostName, Incarnation, Mono, Version};
-use tailbound_wire::{Assignment, Digest, Hello, Report};
+use tailbound_wire::{Amendment, Assignment, Digest, Hello, Report};
 
 use super::hearing::{Hearing, Hearsay, SILENT_AFTER};
 use crate::{AssignmentDiff, Down, Echo, FromHost, LinkId, TimeAnswer, ToHost};
@@ -55,6 +55,26 @@ struct Host {
     digest: Option<(Incarnation, u64, Mono)>,
 }
 
+impl Host {
+    /// The message for a newly published assignment. `diff` is given the version that the host has.
+    fn offer(
+        &mut self,
+        now: Mono,
+        name: &HostName,
+        diff: impl FnOnce(Version, &Assignment) -> Option<AssignmentDiff>,
+    ) -> Option<(LinkId, Down)> {
+        let (new, (link, ..)) = (self.published.as_ref()?, self.route?);
+        let had = self.has.replace((new.incarnation, new.version));
+        if had == self.has {
+            return None;
+        }
+        self.sent_at = now;
+        let diff = had.filter(|it| it.0 == new.incarnation).and_then(|(_, held)| diff(held, new));
+        let message = diff.map_or_else(|| ToHost::Assignment(new.clone()), ToHost::Diff);
+        Some((link, Down::Host(name.clone(), new.incarnation, message)))
+    }
+}
+
 /// One replica's dealings with every host.
 #[derive(Debug)]
 pub struct Tracker {
@@ -97,7 +117,9 @@ impl Tracker {
         if let FromHost::Holding { can_move, via, .. } = message {
             self.hearing.handle_route(now, &name, can_move, via);
         }
-        self.hearing.handle_host(now, link, &name);
+        if !name.is_gateway() {
+            self.hearing.handle_host(now, link, &name);
+        }
         let leading = self.is_leading();
         let settled = self.leading_since.is_some_and(|since| now.since(since) >= PUBLISHING);
         let host = self.hosts.entry(name.clone()).or_default();
@@ -118,8 +140,8 @@ impl Tracker {
             (FromHost::AskTime(asked), _) => {
                 ToHost::Time(TimeAnswer { replica: self.replica, asked, answered: now })
             }
-            // The hub answers, since it holds the key and the pieces.
-            (FromHost::Challenge(_) | FromHost::Received(_), _) => return None,
+            // The hub answers, since it holds the keys and the pieces.
+            (FromHost::Challenge(_) | FromHost::Received(_) | FromHost::Key(_), _) => return None,
             (FromHost::Report(report, held), _) => {
                 return leading.then_some(TrackerEvent::Request(Request::Report(report, held)));
             }
@@ -127,8 +149,12 @@ impl Tracker {
                 return leading.then_some(TrackerEvent::Request(Request::Hello(hello)));
             }
             (FromHost::Hello(_), Some(latest)) => ToHost::Assignment(latest.clone()),
-            (FromHost::Holding { version, interrupted, .. }, Some(latest)) => {
-                let on_its_way = !interrupted && now.since(host.sent_at) < IN_FLIGHT;
+            (FromHost::Holding { version, interrupted, heard, .. }, Some(latest)) => {
+                // Sending it again because the queues are long would only lengthen them.
+                let spoke_too_soon =
+                    heard.is_some_and(|it| it.replica == self.replica && it.sent < host.sent_at);
+                let on_its_way =
+                    !interrupted && (spoke_too_soon || now.since(host.sent_at) < IN_FLIGHT);
                 if version >= latest.version || on_its_way {
                     return None;
                 }
@@ -155,18 +181,24 @@ impl Tracker {
         if host.published.as_ref().is_some_and(|latest| latest.version >= assignment.version) {
             return;
         }
-        let new = Arc::new(assignment);
-        let old = host.published.replace(new.clone());
-        let Some((link, ..)) = host.route else { return };
-        let message = match (host.has.replace((new.incarnation, new.version)), old) {
-            (has, _) if has == host.has => return,
-            (has, Some(old)) if has == Some((new.incarnation, old.version)) => {
-                ToHost::Diff(AssignmentDiff::between(&old, &new))
-            }
-            _ => ToHost::Assignment(new.clone()),
+        let old = host.published.replace(Arc::new(assignment));
+        let diff = |held, new: &_| {
+            old.filter(|old| old.version == held).map(|old| AssignmentDiff::between(&old, new))
         };
-        host.sent_at = now;
-        self.out.push((link, Down::Host(name.clone(), new.incarnation, message)));
+        self.out.extend(host.offer(now, name, diff));
+    }
+
+    /// As [`Self::publish`], at the cost of the change alone. Returns whether its base was published.
+    pub fn amend(&mut self, now: Mono, name: &HostName, amendment: Amendment) -> bool {
+        let Some(host) = self.hosts.get_mut(name) else { return false };
+        let Some(latest) = host.published.as_mut().filter(|it| it.version == amendment.base) else {
+            return false;
+        };
+        Arc::make_mut(latest).amend(amendment.clone());
+        let diff =
+            |held, new: &_| (held == amendment.base).then(|| AssignmentDiff::of(amendment, new));
+        self.out.extend(host.offer(now, name, diff));
+        true
     }
 
     /// The start of the host's agent that this replica hears now, or else a peer.

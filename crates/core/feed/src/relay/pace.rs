@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use tailbound_model::Mono;
 
-use crate::Up;
-
 /// The time that each unit of weight is charged: 5,000 a second, which is 250 times the usual.
 const COST: Duration = Duration::from_micros(200);
 /// How far ahead a host may spend, which covers the backlog of a minute's outage.
@@ -18,9 +16,9 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// Charges for a message, and says how long to wait before reading the host's next.
-    pub fn charge(&mut self, now: Mono, up: &Up) -> Duration {
-        let weight = u32::try_from(up.weight()).unwrap_or(u32::MAX);
+    /// Charges for a message's weight, and says how long to wait before reading the host's next.
+    pub fn charge(&mut self, now: Mono, weight: usize) -> Duration {
+        let weight = u32::try_from(weight).unwrap_or(u32::MAX);
         self.paid_until = self.paid_until.max(now) + COST * weight;
         self.paid_until.since(now + BURST)
     }
@@ -32,12 +30,12 @@ mod tests {
 
     #[test]
     fn a_flood_is_held_to_the_rate_and_a_quiet_host_never_waits() {
-        let (mut pace, mut now, up) = (Pace::default(), Mono(0), Up::Beacons(Vec::new()));
+        let (mut pace, mut now) = (Pace::default(), Mono(0));
         for _ in 0..55_000 {
-            now = now + pace.charge(now, &up);
+            now = now + pace.charge(now, 1);
         }
         assert_eq!(now.since(Mono(0)), Duration::from_secs(10));
         now = now + BURST;
-        assert!((0..1000).all(|_| pace.charge(now, &up).is_zero()));
+        assert!((0..1000).all(|_| pace.charge(now, 1).is_zero()));
     }
 }

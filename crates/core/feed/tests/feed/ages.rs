@@ -101,6 +101,7 @@ fn twenty_seconds_of_late_beacons_do_not_move_a_window() {
             replica,
             sent,
             wall: wall(sent),
+            timing: Default::default(),
             leading: true,
             servers: 1,
             progress: Default::default(),
@@ -154,6 +155,7 @@ fn beacons_that_waited_in_a_relay_through_an_outage_do_not_set_a_new_servers_clo
         replica: Incarnation(number),
         sent,
         wall: wall(sent, 0),
+        timing: Default::default(),
         leading: false,
         servers: 3,
         progress: Default::default(),
@@ -166,7 +168,12 @@ fn beacons_that_waited_in_a_relay_through_an_outage_do_not_set_a_new_servers_clo
 
     let wrong = FleetTime::at(now, wall(now, 300));
     let mut clock = FleetClock::new(wrong);
-    clock.handle_relayed(now, wrong, Incarnation(3), &[3, 4, 5].map(|n| beacon(n, now)));
+    let mut beacons = [3, 4, 5].map(|n| beacon(n, now));
+    clock.handle_relayed(now, wrong, Incarnation(3), &beacons);
+    assert!(clock.timing().asks && clock.agreed().is_none());
+    let echo = tailbound_feed::Echo { replica: Incarnation(3), sent: now };
+    beacons.iter_mut().for_each(|beacon| beacon.timing.echoes.push(echo));
+    clock.handle_relayed(now, wrong, Incarnation(3), &beacons);
     assert_eq!(clock.time(), own);
 }
 

@@ -28,6 +28,8 @@ impl Ledger {
             tasks,
             removals: Vec::new(),
             sources: Vec::new(),
+            roll_call: 0,
+            freeze_batch: false,
         });
         assignment.version.index = self.published.len() as u64 + 1;
         change(assignment);
@@ -85,7 +87,10 @@ fn task(cpu: u32) -> TaskAssignment {
         desired: Desired::Run,
         priors: Vec::new(),
         reliance: None,
-        callers: Vec::new(),
+        despite: Vec::new(),
+        share: Default::default(),
+        secret_files: Default::default(),
+        run: 0,
     }
 }
 
@@ -227,9 +232,9 @@ fn a_jobs_secrets_travel_and_are_held_once_however_many_of_its_tasks_a_host_has(
     });
     let mut ledger = Ledger::default();
     ledger.change(&mut Fleet::new(1, 1), |next| next.tasks.extend(tasks));
-    let bytes = postcard::to_stdvec(&ledger.assignment).unwrap();
+    let bytes = tailbound_codec::encode(&ledger.assignment);
     assert!(bytes.len() < 130_000, "{} bytes", bytes.len());
-    let decoded = postcard::from_bytes::<Option<Assignment>>(&bytes).unwrap();
+    let decoded = tailbound_codec::decode::<Option<Assignment>>(&bytes).unwrap();
     assert!(decoded == ledger.assignment);
     for (assignment, copies) in [(ledger.assignment.unwrap(), 1), (decoded.unwrap(), 2)] {
         let texts = assignment.tasks.values().map(|task| task.secrets["KEY"].expose().as_ptr());
@@ -248,4 +253,16 @@ fn digests_tell_for_how_long_an_exit_may_have_gone_unnoticed() {
     fleet.run(2500);
     let unwatched = sent_digest(&mut fleet).unwatched.clone();
     assert_eq!([1, 2].map(|task| unwatched.of(TaskId(task)).as_millis()), [3500, 2500]);
+}
+
+#[test]
+fn an_assignment_that_waits_in_a_queue_is_not_sent_again() {
+    let (mut fleet, mut ledger) = (Fleet::new(1, 1), Ledger::default());
+    ledger.run(&mut fleet, 5000);
+    let before = fleet.assignments_sent;
+    fleet.hosts[0].lag = std::time::Duration::from_secs(8);
+    ledger.change(&mut fleet, |next| drop(next.tasks.insert(TaskId(1), task(1))));
+    ledger.run(&mut fleet, 10_000);
+    assert_eq!(held(&fleet).last(), ledger.assignment.as_ref());
+    assert_eq!(fleet.assignments_sent, before);
 }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use tailbound_feed::{Bundle, Cell, Contributor, History, Merger, Progress};
+use tailbound_feed::{Bundle, Cell, Contributor, History, Merger, Progress, Snapshot};
 use tailbound_model::{Incarnation, JobId, Mono};
 use tailbound_sketch::Series;
 
 use crate::fleet::{EPOCH, JOB, name, requests};
 
 /// The first delta of a host, with `count` requests that it has not vouched for.
-fn delta(host: &str, job: JobId, count: u64) -> Bundle {
+pub fn delta(host: &str, job: JobId, count: u64) -> Bundle {
     let name = Contributor {
         host: name(host.into()),
         incarnation: Incarnation(1),
@@ -63,11 +63,17 @@ fn what_comes_during_a_copy_stays_counted_even_if_the_peer_has_part_of_the_bundl
 
 /// Each has a delta that the other lacks, and no host resends any for ten minutes.
 fn joined(ours: Bundle, theirs: Bundle) -> History {
+    joined_after(ours, theirs, |_, _| {})
+}
+
+fn joined_after(ours: Bundle, theirs: Bundle, prepare: fn(&History, &mut Snapshot)) -> History {
     let (mut ours, mut peer) = (history([ours]), history([theirs]));
     for second in EPOCH..EPOCH + 700 {
         ours.poll(second);
         peer.poll(second);
-        if second % 20 == 0 && ours.finish_refill(Some(peer.snapshot())).is_some() {
+        let mut copy = peer.snapshot();
+        prepare(&ours, &mut copy);
+        if second % 20 == 0 && ours.finish_refill(Some(copy)).is_some() {
             return ours;
         }
     }
@@ -79,6 +85,17 @@ fn a_join_keeps_the_cell_with_more_requests_although_the_other_is_vouched_for() 
     let mut vouched = delta("b", JOB, 12);
     vouched.cells.values_mut().for_each(|cell| cell.measured = 1000);
     assert_eq!(count(&joined(delta("a", JOB, 20), vouched), JOB), 20);
+}
+
+#[test]
+fn a_join_that_was_prepared_without_the_history_gives_the_same_windows() {
+    for (own, job) in [(20, JOB), (5, JOB), (20, JobId(2))] {
+        let (ours, theirs) = (|| delta("a", JOB, own), || delta("b", job, 12));
+        let prepared = joined_after(ours(), theirs(), |it, copy| it.joiner().prepare(copy));
+        let windows = |it: &History| [JOB, job].map(|job| it.latency(job, EPOCH..EPOCH + 1, 1));
+        assert_eq!(windows(&prepared), windows(&joined(ours(), theirs())));
+        assert!(count(&prepared, JOB) >= own);
+    }
 }
 
 #[test]

@@ -95,7 +95,11 @@ pub struct Fleet {
     pub in_ledger: usize,
     /// How long a history takes to get from one replica to another.
     pub copy_time: Duration,
-    relays: Vec<(Router, Merger)>,
+    /// Whether the relays find that the servers have fallen behind.
+    pub is_overloaded: bool,
+    /// How many whole assignments replicas have sent.
+    pub assignments_sent: usize,
+    relays: Vec<(Router, Merger, tailbound_feed::Backlog)>,
     in_flight: BTreeMap<(Mono, u64), Packet>,
     packets: u64,
 }
@@ -118,6 +122,8 @@ impl Fleet {
             cuts: Vec::new(),
             in_ledger: 0,
             copy_time: Duration::ZERO,
+            is_overloaded: false,
+            assignments_sent: 0,
             relays: (0..RELAYS).map(|_| Default::default()).collect(),
             in_flight: BTreeMap::new(),
             packets: 0,
@@ -157,6 +163,9 @@ impl Fleet {
             threads_per_core: None,
             missing_controls: Vec::new(),
             virtio: false,
+            version: tailbound_model::cluster_version::LATEST,
+            router_port: 0,
+            alive: Some(Default::default()),
         };
         let feed = HostFeed::new(hello.clone(), FleetTime::at(self.now, wall(self.now, 0)));
         let relay = index % RELAYS;
@@ -218,6 +227,10 @@ impl Fleet {
                 }
             }
         }
+        self.assignments_sent += usize::from(matches!(
+            packet,
+            Packet::ToRelay(_, Down::Host(.., ToHost::Assignment(_)))
+        ));
         let lag = match packet {
             Packet::ToHost(host, _) => self.hosts[host].lag,
             _ => Duration::ZERO,
@@ -246,10 +259,12 @@ impl Fleet {
         let (now, second) = (self.now, self.second());
         match packet {
             Packet::FromHost(host, relay, up) => {
-                let (router, merger) = &mut self.relays[relay];
+                let (router, merger, backlog) = &mut self.relays[relay];
                 match (router.handle_up(now, LinkId(host as u64), &up), up) {
                     (false, _) => {}
-                    (true, Up::Bundle(bundle)) => assert_eq!(merger.push(bundle), None),
+                    (true, Up::Bundle(bundle)) => {
+                        assert_eq!(backlog.push(now, bundle).and_then(|it| merger.push(it)), None)
+                    }
                     (true, up) => self.send_up(relay, &up),
                 }
             }
@@ -266,6 +281,7 @@ impl Fleet {
                             message,
                         ));
                     }
+                    Up::Wants(_) | Up::MoreWants(_) => {}
                     Up::Bundle(_) if replica.swamped.is_some() => {}
                     Up::Resent(..) if replica.swamped.is_some() => {
                         replica.swamped = replica.swamped.map(|resent| resent + 1);
@@ -275,9 +291,9 @@ impl Fleet {
                             self.send(Packet::ToRelay(relay, receipt));
                         }
                     }
-                    Up::Register(_) | Up::Alive(_) => {}
+                    Up::Register(_) | Up::Summary(_) | Up::Alive(_) | Up::Probe(_) => {}
                     Up::Beacons(beacons) => replica.history.handle_beacons(&beacons),
-                    Up::Logs { .. } => {}
+                    Up::Answer { .. } | Up::Calls(..) => {}
                 }
             }
             Packet::ToRelay(relay, down) => {
@@ -301,7 +317,8 @@ impl Fleet {
             let whole = self.replicas[peer].history.snapshot().into_pieces().any(|p| copy.push(p));
             self.replicas[index].copy = Some((now + self.copy_time, whole.then_some(copy)));
         }
-        if let Some((_, copy)) = self.replicas[index].copy.take_if(|(at, _)| *at <= now) {
+        if let Some((_, mut copy)) = self.replicas[index].copy.take_if(|(at, _)| *at <= now) {
+            copy.iter_mut().for_each(|copy| self.replicas[index].history.joiner().prepare(copy));
             self.replicas[index].history.finish_refill(copy);
         }
         let replica = &mut self.replicas[index];
@@ -323,6 +340,7 @@ impl Fleet {
             replica: replica.id,
             sent: now,
             wall: wall(now, replica.skew_seconds),
+            timing: Default::default(),
             leading: replica.tracker.is_leading(),
             servers: 3,
             progress: replica.history.progress(),
@@ -336,9 +354,15 @@ impl Fleet {
     }
 
     fn step_relay(&mut self, index: usize) {
-        let (router, merger) = &mut self.relays[index];
+        let (router, merger, backlog) = &mut self.relays[index];
+        if self.now.0.is_multiple_of(LIMIT_INTERVAL.as_nanos() as u64) {
+            router.handle_interval(0, self.is_overloaded);
+        }
         let (pulses, beacons) = (router.poll(self.now), router.beacons(self.now));
-        for up in merger.take().map(Up::Bundle).into_iter().chain([Up::Beacons(beacons)]) {
+        let old = backlog.poll(self.now, router.catching_up(self.now));
+        let bundles =
+            merger.take().into_iter().chain(old.into_iter().filter_map(|mut it| it.take()));
+        for up in bundles.map(Up::Bundle).chain([Up::Beacons(beacons)]) {
             self.send_up(index, &up);
         }
         for (link, frame) in pulses {

@@ -6,5 +6,8 @@ mod copies;
 mod coverage;
 mod damage;
 mod fleet;
+mod overload;
+mod owing;
 mod splits;
+mod times;
 mod windows;

@@ -172,11 +172,10 @@ fn followers_that_fell_behind_need_one_copy_however_slow_and_no_resends_after_it
 fn resends_yield_while_receipts_are_slow_even_though_all_arrive() {
     let mut fleet = Fleet::new(1, HOSTS);
     steady(&mut fleet, 10);
-    fleet.hosts.iter_mut().for_each(|host| host.reachable = false);
+    fleet.replicas.iter_mut().for_each(|replica| replica.swamped = Some(0));
     steady(&mut fleet, 60);
-    for host in &mut fleet.hosts {
-        (host.reachable, host.lag) = (true, Duration::from_millis(1200));
-    }
+    fleet.replicas.iter_mut().for_each(|replica| replica.swamped = None);
+    fleet.hosts.iter_mut().for_each(|host| host.lag = Duration::from_millis(1200));
     steady(&mut fleet, 20);
     let before = fleet.replicas[0].resent;
     steady(&mut fleet, 60);
@@ -217,6 +216,39 @@ fn a_replica_that_was_away_as_an_agent_died_gets_its_last_seconds_from_a_peer() 
         assert_eq!(counted(2), counted(0), "{away} s away");
         let refills = fleet.replicas.iter().map(|replica| replica.history.counts().refills);
         assert_eq!(refills.collect::<Vec<_>>(), [0, 0, 1], "{away} s away");
+    }
+}
+
+#[test]
+fn last_seconds_of_dead_agents_that_different_replicas_hold_reach_all_without_a_wait_for_resends() {
+    for tails in [&[3, 2][..], &[2, 2], &[4, 2, 2]] {
+        let mut fleet = Fleet::new(1, HOSTS);
+        steady(&mut fleet, 10);
+        for (alone, &tail) in tails.iter().enumerate() {
+            (0..3).for_each(|at| fleet.replicas[at].reachable = at == alone);
+            steady(&mut fleet, tail);
+            fleet.hosts[alone] = fleet.new_host(alone);
+            fleet.replicas.iter_mut().for_each(|replica| replica.reachable = true);
+            steady(&mut fleet, 3);
+        }
+        steady(&mut fleet, 5);
+        let end = fleet.second() - 2;
+        let counts = |fleet: &Fleet, at| {
+            Vec::from_iter(seconds(fleet, at, end).iter().map(|it| it.sketch.count()))
+        };
+        let apart = [0, 1, 2].map(|at| counts(&fleet, at));
+        let most = |second| apart.iter().map(|it: &Vec<u64>| it[second]).max().unwrap();
+        let shown = Vec::from_iter((0..apart[0].len()).map(most));
+        assert!(!apart.contains(&shown), "{tails:?}: one replica has it all");
+        steady(&mut fleet, 30 * tails.len() as u64);
+        for at in 0..3 {
+            assert_eq!(counts(&fleet, at), shown, "{tails:?}: replica {at}");
+            for window in seconds(&fleet, at, fleet.second() - 2) {
+                let share = window.sketch.count() as f64 / (HOSTS as u64 * PER_HOST) as f64;
+                assert!(window.coverage <= share, "{tails:?}: {window:?}");
+                assert!(window.start < end || (window.coverage, share) == (1.0, 1.0), "{window:?}");
+            }
+        }
     }
 }
 

@@ -215,7 +215,7 @@ fn a_spike_outlives_the_rollup_and_memory_stops_growing() {
     }
 }
 
-fn floors(fleet: &Fleet, host: usize) -> Vec<FloorOrder> {
+pub fn floors(fleet: &Fleet, host: usize) -> Vec<FloorOrder> {
     let order = |event: &HostEvent| match event {
         HostEvent::Floor(order) => Some(*order),
         _ => None,
@@ -243,6 +243,23 @@ fn a_breach_that_hops_floors_both_hosts_once_even_with_no_leader() {
     let (fleet, second) = hop(100);
     let order = FloorOrder { second, job: JOB };
     assert_eq!([0, 1, 2].map(|host| floors(&fleet, host)), [vec![order], vec![order], vec![]]);
+}
+
+#[test]
+fn late_requests_that_a_fast_clock_dated_ahead_are_no_part_of_a_breach_when_their_second_comes() {
+    for (early, orders) in [(0, 2), (12, 0)] {
+        let mut history = History::new(tailbound_model::Incarnation(1), EPOCH - early);
+        for (host, second, now) in [("a", EPOCH, EPOCH + 1 - early), ("b", EPOCH + 1, EPOCH + 2)] {
+            let mut delta = crate::copies::delta(host, JOB, 0);
+            let (_, mut cell) = delta.cells.pop_first().unwrap();
+            cell.series = tailbound_sketch::Series::of_spans(requests(100, 100));
+            delta.cells.insert((second, JOB), cell);
+            delta.contributors[0].bad = vec![(second, JOB)];
+            history.handle_bundle(now, delta);
+            history.poll(now);
+        }
+        assert_eq!(history.poll(EPOCH + 4).len(), orders, "{early} s early");
+    }
 }
 
 #[test]

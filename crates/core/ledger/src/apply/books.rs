@@ -24,30 +24,44 @@ impl TaskCounts {
 }
 
 impl Ledger {
-    pub(super) fn record(&mut self, event: Event) {
+    pub(crate) fn record(&mut self, event: Event) {
         let by = self.events.by.clone();
         self.events.push(Event { index: self.version.index, time: self.stamp.wall, by, ..event });
     }
 
-    pub(super) fn task_event(&self, kind: EventKind, task: &Task) -> Event {
+    pub(crate) fn task_event(&self, kind: EventKind, task: &Task) -> Event {
         let event = Event::new(kind).job(self.jobs[&task.job].name());
         Event { task: Some(task.id), ..event.host(self.host(task.host).name()) }
     }
 
-    pub(super) fn active_job(&self, id: JobId) -> Result<&Job, Conflict> {
+    pub(crate) fn active_job(&self, id: JobId) -> Result<&Job, Conflict> {
         self.job(id).filter(|job| !job.stopped).ok_or(Conflict::Job)
     }
 
-    pub(super) fn known_host(&self, id: HostId) -> Result<&Host, Conflict> {
+    pub(crate) fn known_host(&self, id: HostId) -> Result<&Host, Conflict> {
         let host = self.hosts.get(id.0 as usize).ok_or(Conflict::Host)?;
         if host.standing == Standing::Forgotten { Err(Conflict::Host) } else { Ok(host) }
     }
 
     pub(crate) fn job_mut(&mut self, id: JobId) -> &mut Job {
-        Arc::make_mut(&mut self.jobs[&id])
+        let job = Arc::make_mut(&mut self.jobs[&id]);
+        job.modified_index = self.version.index;
+        job
     }
 
-    pub(super) fn host_mut(&mut self, id: HostId) -> &mut Host {
+    /// Notes that one of a service's replicas, or its host, changed in this entry.
+    fn touch(&mut self, task: &Task) {
+        if !task.batch && self.jobs[&task.job].modified_index != self.version.index {
+            self.job_mut(task.job);
+        }
+    }
+
+    /// Has the reconciler visit every service on the host.
+    pub(crate) fn touch_services_on(&mut self, host: HostId) {
+        self.hosts[host.0 as usize].clone().tasks.values().for_each(|task| self.touch(task));
+    }
+
+    pub(crate) fn host_mut(&mut self, id: HostId) -> &mut Host {
         Arc::make_mut(&mut self.hosts[id.0 as usize])
     }
 
@@ -60,6 +74,16 @@ impl Ledger {
 
     /// Notes that the host's assignment changed in this entry.
     pub(crate) fn reassign(&mut self, id: HostId) {
+        self.reassign_batch(id);
+        self.host_mut(id).rewritten_index = self.version.index;
+    }
+
+    fn reassign_for(&mut self, task: &Task) {
+        if task.batch { self.reassign_batch(task.host) } else { self.reassign(task.host) }
+    }
+
+    /// Notes that one of the host's batch tasks came, went, or is wanted otherwise.
+    pub(super) fn reassign_batch(&mut self, id: HostId) {
         let (before, now) = (self.host(id).assignment_index, self.version.index);
         if before != now {
             self.host_mut(id).assignment_index = now;
@@ -70,26 +94,27 @@ impl Ledger {
 
     pub(super) fn add_task(&mut self, task: Task) {
         self.job_mut(task.job).live.insert(task.id, task.host);
-        self.reassign(task.host);
+        self.reassign_for(&task);
         self.enter(Arc::new(task));
     }
 
     /// Alters a live task, and returns it as it now is.
-    pub(super) fn edit_task(&mut self, task: TaskRef, edit: impl FnOnce(&mut Task)) -> Arc<Task> {
+    pub(crate) fn edit_task(&mut self, task: TaskRef, edit: impl FnOnce(&mut Task)) -> Arc<Task> {
         let mut held = self.withdraw(task);
         let told = (held.intent, held.size);
         edit(Arc::make_mut(&mut held));
-        if told != (held.intent, held.size) {
-            self.reassign(task.host);
-        }
         self.enter(held.clone());
+        if told != (held.intent, held.size) {
+            self.reassign_for(&held);
+            self.recount_claim(held.job);
+        }
         held
     }
 
     /// Moves a live task to the history, and frees what it held.
     pub(super) fn finish_task(&mut self, task: TaskRef, state: TaskState, reason: Option<&str>) {
         let task = self.withdraw(task);
-        self.reassign(task.host);
+        self.reassign_for(&task);
         self.counts.tally(state, 1);
         self.note_end(&task);
         if state != TaskState::Succeeded {
@@ -124,12 +149,14 @@ impl Ledger {
             self.host_mut(task.host).rearranged = self.stamp.steady;
             self.bequeath(&task);
             self.fit_budget(task.host);
+            self.recount_claim(task.job);
         }
         self.release_successor(&task);
         self.index_job(task.job);
     }
 
     fn enter(&mut self, task: Arc<Task>) {
+        self.meter(&task, true);
         let host = self.host_mut(task.host);
         host.committed += task.charge;
         if !task.class.is_committed() {
@@ -150,6 +177,8 @@ impl Ledger {
         }
         let state = task.state(host);
         self.counts.tally(state, -1);
+        self.meter(&task, false);
+        self.touch(&task);
         task
     }
 
@@ -168,14 +197,15 @@ impl Ledger {
     }
 
     /// Brings the indexes over jobs up to date with one job.
-    pub(super) fn index_job(&mut self, id: JobId) {
+    pub(crate) fn index_job(&mut self, id: JobId) {
+        self.recount_held(id);
         let job = &self.jobs[&id];
-        if job.is_idle() && self.added.cut_runs.contains(&id) {
-            return self.start_run(id, "a new version cut its last run short");
+        if job.is_idle() && job.run_cut_short {
+            return self.start_run(id, "a new version cut its last run short", &Default::default());
         }
         let tended = !job.stopped && (!job.spec().shape.is_batch() || job.schedule().is_some());
         let ended = !tended && job.is_idle();
-        let (waiting, was_ended) = (job.queued() > 0, job.ended.is_some());
+        let (waiting, was_ended) = (job.startable() > 0, job.ended.is_some());
         for (index, member) in [(&mut self.tended, tended), (&mut self.waiting, waiting)] {
             // Checked first, because even an idle write copies a path of the shared tree.
             match (index.contains(&id), member) {
@@ -192,6 +222,8 @@ impl Ledger {
             self.records.remove(self.jobs[&id].name());
             if ended {
                 self.ended.push_back((now, id));
+                self.job_mut(id).shrink();
+                self.ended_runs.insert(id);
             }
         }
         if ended {

@@ -8,7 +8,7 @@ use tailbound_wire::TestResult;
 use crate::{Conflict, HostId, Ledger, TaskRef, Trial};
 
 impl Ledger {
-    pub(super) fn learn_profile(
+    pub(crate) fn learn_profile(
         &mut self,
         id: JobId,
         version: u32,
@@ -26,7 +26,7 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn drive(&mut self, task: TaskRef) -> Result<(), Conflict> {
+    pub(crate) fn drive(&mut self, task: TaskRef) -> Result<(), Conflict> {
         self.task(task).filter(|task| task.trial.is_some()).ok_or(Conflict::Task)?;
         let now = self.stamp.steady;
         self.edit_task(task, |task| task.trial = Some(Trial::Driven(now)));
@@ -43,7 +43,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn publish(&mut self, id: JobId, version: u32) -> Result<(), Conflict> {
+    pub(crate) fn publish(&mut self, id: JobId, version: u32) -> Result<(), Conflict> {
         let job = self.active_job(id)?;
         if job.current.version != version {
             return Err(Conflict::Job);

@@ -1,6 +1,6 @@
 //! Commits room on hosts. The budget and freshness promises are enforced here.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use tailbound_model::{MAX_MEASUREMENT_AGE, Memory, Millicores, Resources, TaskState};
 
@@ -37,7 +37,7 @@ impl Host {
 }
 
 impl Ledger {
-    pub(super) fn grant(
+    pub(crate) fn grant(
         &mut self,
         grant: &Grant,
         displaced: &mut Vec<Displaced>,
@@ -49,20 +49,23 @@ impl Ledger {
         }
         let own_task =
             |task| self.task(task).filter(|task| task.job == job.id).ok_or(Conflict::Task);
-        grant.replaces.map(own_task).transpose()?;
+        let leaver = grant.replaces.map(own_task).transpose()?;
+        let leaver = leaver.filter(|task| !task.is_stopping()).map(Task::outgoing);
         grant.follows.map(own_task).transpose()?;
         let predecessor = grant.inherits.map(|task| own_task(TaskRef { host: host.id, task }));
         let predecessor = predecessor.transpose()?;
         if predecessor.is_some_and(|task| !host.can_bequeath(task)) {
             return Err(Conflict::Task);
         }
-        let charge = job.size() - predecessor.map_or_else(Resources::default, |task| task.charge);
+        let release = job.release_at(grant.index);
+        let charge =
+            release.size() - predecessor.map_or_else(Resources::default, |task| task.charge);
         admit(host, charge, grant.measurement_age_ms)?;
         let awaited = grant.inherits.or(grant.follows.map(|task| task.task));
         self.check_home(job, (grant.index, host), awaited)?;
         let in_place = predecessor.filter(|task| task.index == grant.index).map(Task::reference);
 
-        let trial = job.current.untested.then_some(crate::Trial::Waiting);
+        let trial = release.untested.then_some(crate::Trial::Waiting);
         if let Some(before) = in_place.or(grant.follows) {
             self.dismiss_successors(before);
         }
@@ -72,6 +75,7 @@ impl Ledger {
             intent: awaited.map_or(Intent::Run, Intent::Wait),
             measurement_age_ms: grant.measurement_age_ms,
             trial,
+            despite: grant.despite.clone(),
             ..self.new_task(id, grant.job, grant.index, grant.host)
         };
         task.volume = self.bind_volumes(&task);
@@ -87,8 +91,8 @@ impl Ledger {
         }
         self.add_task(task);
         self.host_mut(grant.host).rearranged = self.stamp.steady;
-        if let Some(leaver) = grant.replaces {
-            self.edit_task(leaver, |task| task.leaving = true);
+        if let Some(leaver) = leaver.filter(|it| self.task(it.reference()).is_some()) {
+            self.begin_replacement(leaver, crate::Reason::Moved);
             self.track_mut(id).is_move = true;
             self.job_mut(grant.job).moved = Some(self.stamp.steady);
         }
@@ -96,17 +100,28 @@ impl Ledger {
         Ok(())
     }
 
-    /// Evicts best-effort tasks until the rest fit in the host's uncommitted memory: those of the
-    /// lowest priority first, and of those the newest, which have the least to lose.
+    /// The host's best-effort tasks that are not stopping: the newest first, which have the least to
+    /// lose. Among one team's tasks the lowest priority comes first, so priority costs no other team.
+    pub fn eviction_order(&self, host: &Host) -> Vec<Arc<Task>> {
+        let staying = host.tasks.values().filter(|t| !t.class.is_committed() && !t.is_stopping());
+        let mut tasks: Vec<_> = staying.map(|task| (task, self.jobs[&task.job].spec())).collect();
+        tasks.sort_by_key(|(task, _)| Reverse((task.assigned_index, task.id)));
+        let losers: Vec<_> = tasks.iter().map(|(_, spec)| spec.name.team()).collect();
+        tasks.sort_by_key(|(_, spec)| spec.priority);
+        let mut of_team = BTreeMap::<_, Vec<_>>::new();
+        for (task, spec) in tasks.into_iter().rev() {
+            of_team.entry(spec.name.team()).or_default().push(task.clone());
+        }
+        losers.into_iter().filter_map(|team| of_team.get_mut(team)?.pop()).collect()
+    }
+
+    /// Evicts best-effort tasks until the rest fit in the host's uncommitted memory.
     fn displace(&mut self, host: HostId, displaced: &mut Vec<Displaced>) {
         let host = self.host(host);
         if host.best_effort.memory <= host.free().memory {
             return;
         }
-        let staying = host.tasks.values().filter(|t| !t.class.is_committed() && !t.is_stopping());
-        let mut staying: Vec<_> = staying.cloned().collect();
-        let priority = |task: &Task| self.jobs[&task.job].spec().priority;
-        staying.sort_by_key(|task| (priority(task), Reverse((task.assigned_index, task.id))));
+        let staying = self.eviction_order(host);
         let held: Memory = staying.iter().map(|task| task.size.memory).sum();
         let mut excess = held - host.free().memory;
         let name = host.name().clone();
@@ -123,7 +138,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn resize(
+    pub(crate) fn resize(
         &mut self,
         reference: TaskRef,
         cpu: Millicores,
@@ -139,6 +154,7 @@ impl Ledger {
         let size = Resources { cpu, ..task.size };
         if cpu > task.size.cpu {
             admit(host, size - task.charge, measurement_age_ms)?;
+            self.check_resize(task, cpu).map_err(|_| Conflict::OverQuota)?;
         }
         let now = Some(self.stamp.steady);
         let task = self.edit_task(reference, |task| {
@@ -150,7 +166,7 @@ impl Ledger {
     }
 
     /// Asks a live task to end. Its room stays held until its host reports that it has.
-    pub(super) fn stop_task(
+    pub(crate) fn stop_task(
         &mut self,
         task: TaskRef,
         afterwards: Afterwards,
@@ -162,6 +178,8 @@ impl Ledger {
             (Intent::Stop(_), Afterwards::Requeue(_)) => {}
             (Intent::Stop(_) | Intent::Run, _) => {
                 let task = self.edit_task(task, |task| task.intent = Intent::Stop(afterwards));
+                self.note_departure(task.outgoing());
+                self.evict_standby(task.job, task.host);
                 let kind = match afterwards {
                     Afterwards::Nothing => EventKind::Stopping,
                     Afterwards::Requeue(_) => EventKind::Evicted,
@@ -177,8 +195,7 @@ impl Ledger {
     pub(super) fn bequeath(&mut self, ended: &Task) {
         let Some(heir) = self.host(ended.host).heir_of(ended) else { return };
         let job = &self.jobs[&ended.job];
-        let may_go_back =
-            job.rollout == Rollout::Rolling && job.stable.is_some() && !self.replays_format_2;
+        let may_go_back = job.rollout == Rollout::Rolling && job.stable().is_some();
         let kept = if may_go_back { ended.charge } else { Resources::default() };
         let heir = self.start_waiting(heir.reference(), kept);
         let event = self.task_event(EventKind::Resized, &heir).amount(heir.charge);

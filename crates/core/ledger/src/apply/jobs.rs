@@ -1,19 +1,30 @@
 //! Versions of jobs, and their ends.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use tailbound_model::{JobId, Millicores, Shape};
+use tailbound_model::{JobId, Millicores, Shape, Template};
 
 use crate::{
     Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Host, Intent, Job,
-    Ledger, Lengths, Refusal, Release, Rollout, Standing, Task, events::bounded, history::Chains,
-    outcome::Rejection, queue::Queue,
+    Ledger, Lengths, Refusal, Release, Rollout, Standing, Task, VersionNote, events::bounded,
+    history::Chains, outcome::Rejection, queue::Queue,
 };
 
 /// Ended jobs count until they expire, so this also allows 1,500 short jobs a second.
 const MAX_JOBS: usize = 1_000_000;
 
 impl Job {
+    /// Whether it has unfinished runs, and `declaration` leaves them to go on.
+    fn is_joined_by(&self, declaration: &Declaration) -> bool {
+        declaration.terms.alongside
+            && self.spec().shape.is_batch()
+            && !self.stopped
+            && !self.is_idle()
+    }
+
     /// The revision that `declaration` runs: an existing one if its tasks can be kept.
     fn revision_for(&self, declaration: &Declaration) -> u32 {
         let runs_the_same = |release: &&Release| {
@@ -25,72 +36,129 @@ impl Job {
         };
         let kept = match declaration.cause {
             Cause::Restart => None,
-            Cause::Submit => std::iter::once(&self.current).chain(&self.stable).find(runs_the_same),
-            Cause::Rollback => self.stable.iter().find(runs_the_same),
+            Cause::Submit | Cause::Scale => {
+                std::iter::once(&self.current).chain(self.stable()).find(runs_the_same)
+            }
+            Cause::Rollback => self.good.iter().rfind(runs_the_same),
         };
         kept.map_or(self.current.version + 1, |release| release.revision)
     }
 }
 
+/// The version that `declaration` makes of the job as it was `before`.
+fn release_of(before: Option<&Job>, declaration: &Declaration) -> Release {
+    let Declaration { spec, parent, cpu, replicas, profile, cause, .. } = declaration;
+    let revision = before.map_or(1, |job| job.revision_for(declaration));
+    let running = before.filter(|job| !job.stopped);
+    let is_tested = running.is_some_and(|job| {
+        let mut releases = std::iter::once(&job.current).chain(&job.good);
+        releases.any(|release| release.revision == revision && !release.untested)
+    });
+    let has_its_count = |release: &&Release| release.spec.shape == spec.shape;
+    let target = running.filter(|_| *cause == Cause::Rollback);
+    let target = target.and_then(|job| job.good_version_of(spec)).filter(has_its_count);
+    let current = running.map(|job| &job.current).filter(has_its_count);
+    Release {
+        version: parent + 1,
+        revision,
+        spec: spec.clone(),
+        cpu: *cpu,
+        replicas: *replicas,
+        profile: profile.clone(),
+        untested: spec.load_test.is_some() && spec.template.promise.is_some() && !is_tested,
+        ceiling: target.or(current).and_then(|it| it.ceiling),
+        scaled: *cause == Cause::Scale
+            || *cause != Cause::Submit && current.is_some_and(|it| it.scaled),
+    }
+}
+
+/// A clause on why there is a version, unless a client simply asked for it.
+fn origin(cause: Cause, restores: Option<u32>) -> String {
+    match (cause, restores) {
+        (Cause::Submit | Cause::Scale, _) => String::new(),
+        (Cause::Restart, _) => ", a restart".into(),
+        (Cause::Rollback, Some(it)) => format!(", a rollback to version {it}"),
+        (Cause::Rollback, None) => ", a rollback".into(),
+    }
+}
+
 impl Ledger {
-    pub(super) fn declare(&mut self, declaration: &Declaration) -> Result<JobId, Rejection> {
-        let Declaration { spec, parent, cpu, replicas, profile, cause } = declaration;
-        let before = self.job_named(spec.name.as_str());
-        if before.map_or(0, |job| job.current.version) != *parent {
-            return Err(Conflict::Job.into());
-        }
-        self.access.check_secrets(&spec.template)?;
+    fn check_limits(&self, declaration: &Declaration, before: Option<&Job>) -> Result<(), Refusal> {
+        let Declaration { spec, replicas, cause, .. } = declaration;
+        self.team(spec.name.team())?;
+        self.access.check_secrets(&spec.name, &spec.template)?;
         self.check_volume_room(spec)?;
+        self.check_order(spec)?;
+        if let Some(job) = before.filter(|job| job.is_joined_by(declaration)) {
+            job.check_alongside(spec).and(self.check_open_runs(job))?;
+        }
         // Budgets bound committed work, which a flood of best-effort work must not shut out.
         if !spec.template.class.is_committed() {
             if before.is_none() && self.jobs.len() >= MAX_JOBS {
                 let text =
                     format!("the cluster holds its limit of {MAX_JOBS} jobs; try again later");
-                return Err(Refusal::Limit(text).into());
+                return Err(Refusal::Limit(text));
             }
             self.check_queue_room(*replicas)?;
+            if *cause != Cause::Rollback {
+                let replaced = before.filter(|job| !job.is_joined_by(declaration));
+                self.check_team_queue(
+                    spec.name.team(),
+                    *replicas,
+                    replaced.map_or(0, Job::queued),
+                )?;
+            }
         }
         // A rollback returns to a version that is kept already.
         if *cause != Cause::Rollback {
             self.check_spec_room(spec)?;
         }
+        Ok(())
+    }
+
+    pub(crate) fn declare(&mut self, declaration: &Declaration) -> Result<JobId, Rejection> {
+        let Declaration { spec, parent, cause, .. } = declaration;
+        let before = self.job_named(spec.name.as_str());
+        if before.map_or(0, |job| job.current.version) != *parent {
+            return Err(Conflict::Job.into());
+        }
+        self.check_limits(declaration, before)?;
+        // A route that has gone to another job since must not hold up a rollback.
+        let unrouted = match self.check_routes(spec) {
+            Err(refusal) if *cause == Cause::Submit => return Err(refusal.into()),
+            checked => checked.err(),
+        };
+        let with_volumes =
+            before.filter(|job| job.has_volumes() && matches!(cause, Cause::Submit | Cause::Scale));
+        let lowered_from = with_volumes.map_or(0, |job| job.spec().shape.count());
         let bytes_before = before.map_or(0, Job::spec_bytes);
 
         let is_scheduled = matches!(spec.shape, Shape::Batch { schedule: Some(_), .. });
         let going = before.filter(|job| !job.stopped && job.spec().shape.is_batch());
-        let going = going.filter(|_| is_scheduled && !self.replays_format_2);
-        let cuts_a_run = going.is_some_and(|job| {
+        let going = going.filter(|_| is_scheduled);
+        let cuts_a_run = going.filter(|job| !job.is_joined_by(declaration)).is_some_and(|job| {
             job.queued() > 0
+                || job.awaits_others()
                 || self
                     .tasks_of(job)
                     .any(|(task, _)| task.intent != Intent::Stop(Afterwards::Nothing))
-                || self.added.cut_runs.contains(&job.id)
+                || job.run_cut_short
         });
         let schedule = going.map(|job| (job.schedule().map(String::from), job.scheduled));
 
-        let revision = before.map_or(1, |job| job.revision_for(declaration));
-        let is_tested = before.filter(|job| !job.stopped).is_some_and(|job| {
-            let mut releases = std::iter::once(&job.current).chain(&job.stable);
-            releases.any(|release| release.revision == revision && !release.untested)
-        });
-        let release = Release {
-            version: parent + 1,
-            revision,
-            spec: spec.clone(),
-            cpu: *cpu,
-            replicas: *replicas,
-            profile: profile.clone(),
-            untested: spec.load_test.is_some() && spec.template.promise.is_some() && !is_tested,
-        };
+        let release = release_of(before, declaration);
+        let restored = before.filter(|_| *cause == Cause::Rollback);
+        let restores = restored.and_then(|job| job.good_version_of(spec)).map(|it| it.version);
         let id = match before {
+            Some(job) if job.is_joined_by(declaration) => self.join_runs(job.id, release),
             Some(job) => {
                 let id = job.id;
-                self.added.cut_runs.remove(&id);
+                self.job_mut(id).run_cut_short = false;
                 self.supersede(id, release, *cause)
             }
             None => self.create(release),
         };
-        let (index, stamp) = (self.version.index, self.stamp);
+        let (index, stamp, by) = (self.version.index, self.stamp, self.events.by.clone());
         let job = self.job_mut(id);
         job.templates.insert(job.current.revision, spec.template.clone());
         (job.declared_index, job.declared) = (index, stamp.steady);
@@ -100,32 +168,56 @@ impl Ledger {
         job.rollout = match cause {
             _ if spec.shape.is_batch() => Rollout::Complete,
             Cause::Rollback => Rollout::RollingBack,
-            Cause::Submit | Cause::Restart => Rollout::Rolling,
+            Cause::Submit | Cause::Scale | Cause::Restart => Rollout::Rolling,
         };
-        self.note_count(id, *cause);
+        job.add_note(VersionNote {
+            version: parent + 1,
+            time: stamp.wall,
+            by,
+            cause: *cause,
+            restores,
+            changes: declaration.changes.clone(),
+            rollout: job.rollout,
+            failure: None,
+            promoted: false,
+        });
+        let stage = if job.canary.is_some() { ", as a canary" } else { "" };
+        self.note_replica_count(id, lowered_from);
         self.recount_spec_bytes(id, bytes_before);
-        let note = match cause {
-            Cause::Submit => "",
-            Cause::Restart => ", a restart",
-            Cause::Rollback => ", a rollback",
-        };
-        let reason = format!("version {}{note}", parent + 1);
+        let mut reason = format!("version {}{}{stage}", parent + 1, origin(*cause, restores));
+        match unrouted {
+            Some(cause) => reason += &format!("; its routes stay as they were ({cause})"),
+            None => self.set_routes(&spec.name, &spec.expose),
+        }
         self.record(Event::new(EventKind::Submitted).job(&spec.name).because(&*reason));
         self.fill_queue(id);
+        if !is_scheduled {
+            self.open_run(id, &declaration.terms);
+        }
         if cuts_a_run {
-            self.added.cut_runs.insert(id);
+            self.cut_run_short(id);
         }
         self.list_profiled(id, true);
         self.index_job(id);
+        self.recount_claim(id);
         Ok(id)
     }
 
-    fn note_count(&mut self, id: JobId, cause: Cause) {
-        match cause {
-            Cause::Submit if self.jobs[&id].has_volumes() => self.added.volumes.counted.insert(id),
-            Cause::Submit | Cause::Rollback => self.added.volumes.counted.remove(&id),
-            Cause::Restart => None,
-        };
+    /// Forgets the last good version that can no longer run, and those before it, so that no
+    /// rollback passes over one unnoticed.
+    pub(super) fn forget_versions_through(
+        &mut self,
+        id: JobId,
+        cannot_run: impl Fn(&Template) -> bool,
+    ) {
+        let job = self.job_mut(id);
+        let bytes_before = job.spec_bytes();
+        if let Some(last) = job.good.iter().rposition(|it| cannot_run(&it.spec.template)) {
+            job.good.drain(..=last);
+        }
+        job.templates.retain(|_, template| !cannot_run(template));
+        self.recount_spec_bytes(id, bytes_before);
+        self.recount_claim(id);
     }
 
     fn recount_spec_bytes(&mut self, id: JobId, before: u64) {
@@ -141,7 +233,7 @@ impl Ledger {
         let job = Job {
             id,
             current,
-            stable: None,
+            good: Vec::new(),
             declared_index: 0,
             declared: self.stamp.steady,
             rollout: Rollout::Rolling,
@@ -166,8 +258,31 @@ impl Ledger {
             queue: Queue::default(),
             finished: Chains::default(),
             ended: None,
+            past_runs: Arc::default(),
+            emptied: crate::Steady::default(),
+            mishaps: Arc::default(),
+            run_cut_short: false,
+            held: Default::default(),
+            scaling: Default::default(),
+            modified_index: 0,
+            runs: Arc::default(),
+            canary: None,
+            notes: Arc::default(),
+            standby: Default::default(),
         };
         self.jobs.insert(id, Arc::new(job));
+        id
+    }
+
+    /// Makes `release` a batch job's present version, while its unfinished runs go on with theirs.
+    fn join_runs(&mut self, id: JobId, release: Release) -> JobId {
+        let job = &self.jobs[&id];
+        let in_use =
+            self.tasks_of(job).map(|(task, _)| task.revision).chain(job.revisions_to_run());
+        let in_use = BTreeSet::from_iter(in_use.chain(job.good.iter().map(|it| it.revision)));
+        let job = self.job_mut(id);
+        job.templates.retain(|revision, _| in_use.contains(revision));
+        job.current = release;
         id
     }
 
@@ -177,8 +292,12 @@ impl Ledger {
         let to_batch = release.spec.shape.is_batch();
         self.list_profiled(id, false);
         self.clear_queue(id);
+        let (name, version) = (&release.spec.name, release.version);
+        self.stop_runs(id, |run| {
+            format!("version {version} of {name} has replaced version {}", run.version)
+        });
         // A lost replica that was scaled away must not count again if its place comes back.
-        let places = if self.replays_format_2 { u32::MAX } else { self.jobs[&id].current.replicas };
+        let places = self.jobs[&id].current.replicas;
         self.stop_tasks(id, |task, host| {
             to_batch
                 || task.batch
@@ -186,34 +305,33 @@ impl Ledger {
                 || matches!(task.intent, Intent::Wait(_))
                 || task.index >= places && host.standing != Standing::Present
         });
+        let job = self.job_mut(id);
+        (job.past_runs, job.emptied) = Default::default();
         let job = self.jobs[&id].clone();
         let mut in_use: Vec<u32> = self.tasks_of(&job).map(|(task, _)| task.revision).collect();
         job.live.values().for_each(|host| self.reassign(*host));
         let good = self.is_one_to_return_to(&job, &release, cause);
-        self.added.runs.forget(id);
-        self.keep_fallback(&job, &release);
+        self.prolong_watch(&job, &release);
         if to_batch {
             self.end_course(id);
         } else {
             let course = self.course_mut(id);
             course.completed = None;
             course.bar.take_if(|_| cause == Cause::Rollback);
-            if good {
-                course.stable_ceiling = course.ceiling;
-            }
-            if job.spec().shape != release.spec.shape {
-                course.ceiling = course.stable_ceiling.filter(|_| cause == Cause::Rollback);
-            }
         }
 
-        let job = self.job_mut(id);
+        let (earlier, job) = (job, self.job_mut(id));
         let before = std::mem::replace(&mut job.current, release);
         if job.stopped || before.spec.shape.is_batch() != to_batch {
-            job.stable = None;
+            job.good.clear();
         } else if good {
-            job.stable = Some(before);
+            job.keep_as_good(before);
+        } else if cause == Cause::Rollback {
+            job.note_rollback(&before.spec);
         }
-        in_use.extend(job.stable.as_ref().map(|stable| stable.revision));
+        job.stage_canary(&earlier, cause);
+        // Each good version's template is among them, so that its bytes are counted.
+        in_use.extend(job.good.iter().map(|it| it.revision));
         job.templates.retain(|revision, _| in_use.contains(revision));
         job.lengths = Lengths::default();
         (job.stopped, job.blocked, job.succeeded, job.failed) = (false, None, 0, 0);
@@ -226,22 +344,20 @@ impl Ledger {
         let serving = |(task, host): (&Task, &Host)| job.is_current(task) && task.is_ready(host);
         let is_up =
             job.live.len() == job.current.replicas as usize && self.tasks_of(job).all(serving);
-        if self.replays_format_2 {
-            return job.rollout == Rollout::Complete || is_up;
-        }
         // A client can see every replica ready before the planner has recorded the rollout's end.
         // That is better than nothing to return to, but does not displace what was proven.
-        let displaces_nothing = match &job.stable {
+        let displaces_nothing = match job.stable() {
             Some(stable) => !job.current.runs_otherwise_than(stable),
             None => next.runs_otherwise_than(&job.current),
         };
         cause != Cause::Rollback
+            && job.canary.is_none()
             && (job.rollout == Rollout::Complete
                 || is_up && displaces_nothing
                 || self.has_taken_over(job, next))
     }
 
-    fn stop_tasks(&mut self, id: JobId, chosen: impl Fn(&Task, &Host) -> bool) {
+    pub(crate) fn stop_tasks(&mut self, id: JobId, chosen: impl Fn(&Task, &Host) -> bool) {
         let tasks = self.tasks_of(&self.jobs[&id]).filter(|(task, host)| chosen(task, host));
         for task in tasks.map(|(task, _)| task.reference()).collect::<Vec<_>>() {
             self.stop_task(task, Afterwards::Nothing, None);
@@ -249,24 +365,28 @@ impl Ledger {
     }
 
     /// Returns whether the job was still running.
-    pub(super) fn stop_job(&mut self, id: JobId) -> Result<bool, Conflict> {
+    pub(crate) fn stop_job(&mut self, id: JobId) -> Result<bool, Conflict> {
         let job = self.job(id).ok_or(Conflict::Job)?;
         if job.stopped {
             return Ok(false);
         }
-        self.record(Event::new(EventKind::JobStopped).job(job.name()));
-        self.added.cut_runs.remove(&id);
+        let name = job.name().clone();
+        self.record(Event::new(EventKind::JobStopped).job(&name));
+        self.set_routes(&name, &[]);
+        self.job_mut(id).run_cut_short = false;
         self.list_profiled(id, false);
         let job = self.job_mut(id);
-        (job.stopped, job.blocked) = (true, None);
+        (job.stopped, job.blocked, job.canary) = (true, None, None);
         self.clear_queue(id);
+        self.stop_runs(id, |_| format!("{name} was stopped"));
         self.stop_tasks(id, |_, _| true);
         self.end_course(id);
         self.index_job(id);
+        self.recount_claim(id);
         Ok(true)
     }
 
-    pub(super) fn settle(
+    pub(crate) fn settle(
         &mut self,
         id: JobId,
         version: u32,
@@ -275,29 +395,28 @@ impl Ledger {
         if self.active_job(id)?.current.version != version {
             return Err(Conflict::Job);
         }
-        let fallback = failure.and_then(|_| self.take_fallback(id));
+        let was_never_good = failure.is_some() && self.end_watch(id);
         let job = self.job_mut(id);
         let bytes_before = job.spec_bytes();
         let (kind, reason) = if let Some(reason) = failure {
-            if let Some(fallback) = fallback {
-                job.templates.insert(fallback.revision, fallback.spec.template.clone());
-                job.stable = Some(fallback);
-            }
-            if job.rollout == Rollout::RollingBack {
-                // The version that it left is not one to return to.
-                job.stable.take_if(|stable| stable.revision != job.current.revision);
+            if was_never_good {
+                job.drop_program(&job.current.spec.clone());
             }
             job.rollout = Rollout::Failed;
-            job.failed_version = Some(FailedVersion { version, reason: bounded(reason).into() });
+            job.failed_version =
+                Some(Box::new(FailedVersion { version, reason: bounded(reason).into() }));
             (EventKind::RolloutFailed, format!("version {version}: {reason}"))
         } else {
             job.rollout = Rollout::Complete;
             (EventKind::RolledOut, format!("version {version}"))
         };
+        let outcome = (job.rollout, failure.map(|reason| bounded(reason).into()));
+        job.edit_note(|note| (note.rollout, note.failure) = outcome);
         let event = Event::new(kind).job(job.name()).because(&*reason);
         self.record(event);
         self.recount_spec_bytes(id, bytes_before);
-        if failure.is_none() && !self.replays_format_2 {
+        self.recount_claim(id);
+        if failure.is_none() {
             self.job_mut(id).failed_version.take_if(|failed| failed.version == version);
             let now = self.stamp.steady;
             let course = self.course_mut(id);
@@ -308,7 +427,7 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn size(
+    pub(crate) fn size(
         &mut self,
         id: JobId,
         cpu: Millicores,
@@ -318,15 +437,17 @@ impl Ledger {
         if !self.active_job(id)?.class().is_committed() {
             return Err(Conflict::Job);
         }
+        self.check_size(&self.jobs[&id], cpu, replicas).map_err(|_| Conflict::OverQuota)?;
         let job = self.job_mut(id);
         (job.current.cpu, job.current.replicas) = (cpu, replicas);
         let (event, live) = (Event::new(EventKind::Sized).job(job.name()), job.live.clone());
         live.values().for_each(|host| self.reassign(*host));
         self.record(event.because(reason));
+        self.recount_claim(id);
         Ok(())
     }
 
-    pub(super) fn block(&mut self, id: JobId, reason: Option<&str>) -> Result<(), Conflict> {
+    pub(crate) fn block(&mut self, id: JobId, reason: Option<&str>) -> Result<(), Conflict> {
         let name = self.active_job(id)?.name().clone();
         let now = self.stamp.steady;
         let job = self.job_mut(id);

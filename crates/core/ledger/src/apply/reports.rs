@@ -11,7 +11,7 @@ use crate::{
 const MAX_HARMS: usize = 64;
 
 impl Ledger {
-    pub(super) fn report(&mut self, report: &Report) -> Result<(), Refusal> {
+    pub(crate) fn report(&mut self, report: &Report) -> Result<(), Refusal> {
         let host = self.host_named(report.host.as_str());
         let host = host.filter(|host| host.hello.incarnation == report.incarnation);
         let (id, applied) =
@@ -24,18 +24,35 @@ impl Ledger {
             if let NoticeKind::LoadTested(result) = &notice.kind {
                 self.tested(id, result);
             }
-            self.notice(&report.host, notice);
+            let evidence = self.with_mentions(id, &notice.evidence);
+            self.notice(&report.host, &Notice { evidence, ..notice.clone() });
         }
+        report.cpu_times.iter().for_each(|time| self.count_cpu_time(id, time));
         for status in &report.tasks {
-            self.status(id, status);
+            let mut status = status.clone();
+            if let Phase::Declined { reason } | Phase::Ended(Ending::Evicted(reason)) =
+                &mut status.phase
+            {
+                *reason = self.with_mentions(id, reason);
+            }
+            self.status(id, &status);
+        }
+        if let Some(strays) = report.strays.filter(|it| it.under.index >= self.host(id).roll_call) {
+            self.host_mut(id).strays = Some(strays);
         }
         Ok(())
     }
 
-    fn status(&mut self, host: HostId, status: &TaskStatus) {
-        let Some(task) = self.host(host).tasks.get(&status.task).cloned() else { return };
-        self.note_reporter(&task);
-        let (phase, restarts) = (&status.phase, status.restarts);
+    pub(super) fn status(&mut self, host: HostId, status: &TaskStatus) {
+        let Some(task) = self.host(host).tasks.get(&status.task).cloned() else {
+            return self.standby_status(host, status);
+        };
+        let (phase, restarts) = match (&status.phase, &task.phase) {
+            // It only takes back that the task runs. The restart is counted with the next phase.
+            (Phase::Starting, Some(Phase::Running { .. })) => (&status.phase, task.restarts),
+            (Phase::Starting, _) => return,
+            (phase, _) => (phase, status.restarts),
+        };
         let unchanged = task.phase.as_ref() == Some(phase) && task.restarts == restarts;
         if unchanged || matches!(task.intent, Intent::Wait(_)) {
             return;
@@ -47,7 +64,10 @@ impl Ledger {
             self.note_volumes_used(&task);
         }
         match phase {
-            Phase::Ended(ending) => return self.end(&task, ending),
+            Phase::Ended(ending) => {
+                self.pass_room_on(&task, ending);
+                return self.end(&task, ending);
+            }
             Phase::Backoff { reason } if noteworthy => {
                 self.record(self.task_event(EventKind::TaskFailed, &task).because(&**reason));
             }
@@ -58,7 +78,7 @@ impl Ledger {
             Phase::Running { trouble: Some(trouble), .. } if task.trouble() != Some(trouble) => {
                 self.record(self.task_event(EventKind::Unhealthy, &task).because(&**trouble));
             }
-            Phase::Backoff { .. } | Phase::Running { .. } => {}
+            Phase::Backoff { .. } | Phase::Running { .. } | Phase::Starting => {}
         }
         self.note_phase(&task, phase, restarts);
         // News of trouble alone must not put off a rollout's deadline.
@@ -79,7 +99,7 @@ impl Ledger {
         });
     }
 
-    fn end(&mut self, task: &Task, ending: &Ending) {
+    pub(super) fn end(&mut self, task: &Task, ending: &Ending) {
         let (state, reason) = match ending {
             Ending::Succeeded => (TaskState::Succeeded, None),
             Ending::Failed(reason) if !task.is_stopping() => (TaskState::Failed, Some(&**reason)),
@@ -92,21 +112,28 @@ impl Ledger {
             self.record(self.task_event(kind, task).because(reason));
         }
         if !task.class.is_committed() && task.intent != Intent::Stop(Afterwards::Nothing) {
-            self.follow_up(task, state);
+            self.follow_up(task, state, reason);
         }
-        self.note_volumes_released(task);
         self.finish_task(task.reference(), state, reason);
     }
 
     /// Counts a best-effort task's result towards its run, or queues another attempt.
-    fn follow_up(&mut self, task: &Task, state: TaskState) {
+    fn follow_up(&mut self, task: &Task, state: TaskState, reason: Option<&str>) {
         let bound_for = match task.intent {
             Intent::Stop(Afterwards::Requeue(host)) => host,
             _ => None,
         };
-        match (&self.jobs[&task.job].spec().shape, state) {
-            (Shape::Batch { .. }, TaskState::Succeeded) => self.job_mut(task.job).succeeded += 1,
-            (Shape::Batch { retries, .. }, TaskState::Failed) if task.failures >= *retries => {
+        let job = &self.jobs[&task.job];
+        let own_retries = job.run_numbered(task.run).map(|run| run.retries);
+        match (&job.spec().shape, state) {
+            (Shape::Batch { .. }, TaskState::Succeeded) => {
+                self.count_in_run(task, state, reason);
+                self.job_mut(task.job).succeeded += 1;
+            }
+            (Shape::Batch { retries, .. }, TaskState::Failed)
+                if task.failures >= own_retries.unwrap_or(*retries) =>
+            {
+                self.count_in_run(task, state, reason);
                 self.job_mut(task.job).failed += 1;
                 self.job_mut(task.job).note_failed(task.index);
             }
@@ -118,9 +145,8 @@ impl Ledger {
     fn notice(&mut self, host: &HostName, notice: &Notice) {
         let (kind, victim) = match &notice.kind {
             NoticeKind::Throttled(service) => (EventKind::Throttled, *service),
-            NoticeKind::Volumes(found) => return self.take_inventory(self.host_ids[host], found),
             NoticeKind::Holdings(held) => return self.take_holdings(self.host_ids[host], held),
-            NoticeKind::Counted(it) => return self.take_count(self.host_ids[host], Some(it)),
+            NoticeKind::SourceRead(read) => return self.take_source(self.host_ids[host], read),
             NoticeKind::Restored => (EventKind::Restored, None),
             NoticeKind::NotBatch => (EventKind::NotBatch, None),
             NoticeKind::BadSpans => (EventKind::BadSpans, None),
@@ -145,12 +171,16 @@ impl Ledger {
         self.record(Event { job: subject.clone(), ..event });
         // The service gets an event of its own, so that its owner's `why` tells of the cut too.
         if let Some(service) = service {
-            let culprit = subject.map(|job| format!("best-effort job {job}: ")).unwrap_or_default();
+            let culprit = match subject {
+                Some(job) => format!("best-effort job {}: ", self.mention(&job)),
+                None if is_cut => self.name_bystanders(self.host_ids[host]),
+                None => String::new(),
+            };
             let event = Event::new(EventKind::Protected).host(host).job(&service);
             let reason = format!("{culprit}{}", notice.evidence);
             self.record(event.clone().because(&*reason));
             if let Some(dependent) = dependent {
-                let reason = format!("it waits for {service}; {reason}");
+                let reason = format!("it waits for {}; {reason}", self.mention(&service));
                 self.record(event.job(&dependent).because(&*reason));
             }
         }
@@ -160,7 +190,7 @@ impl Ledger {
     fn in_context(&self, notice: &Notice) -> String {
         let acquits = notice.job.filter(|_| notice.kind == NoticeKind::NotBatch);
         let others = acquits.and_then(|id| self.job(id)).map(|job| self.dependencies(job));
-        let names: Vec<_> = others.iter().flatten().map(|job| job.name().as_str()).collect();
+        let names: Vec<_> = others.iter().flatten().map(|job| self.mention(job.name())).collect();
         match names.as_slice() {
             [] => notice.evidence.clone(),
             names => format!(

@@ -35,7 +35,7 @@ impl Ledger {
     }
 
     /// Frees the room that the job's tasks have kept for a rollback.
-    pub(super) fn release_kept_room(&mut self, job: JobId) {
+    pub(crate) fn release_kept_room(&mut self, job: JobId) {
         let tasks = self.tasks_of(&self.jobs[&job]);
         let keeping =
             tasks.filter(|(task, host)| task.charge != task.size && host.can_bequeath(task));

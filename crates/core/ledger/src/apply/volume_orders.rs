@@ -1,43 +1,43 @@
 //! Operators' orders about volumes.
 
-use tailbound_model::{HostName, JobName};
-use tailbound_wire::VolumeId;
+use tailbound_model::{HostName, JobKey};
+use tailbound_wire::{Source, VolumeId};
 
 use super::volumes::no_volumes;
-use crate::{HostId, Ledger, Refusal, Standing, Volume, VolumeOrder, VolumeRole};
+use crate::{
+    HostId, Ledger, Refusal, Standing, Volume, VolumeOrder, VolumeRole,
+    copy::{CopyState, Move, OnDisk},
+};
 
 impl Ledger {
-    pub(super) fn order_volumes(
+    pub(crate) fn order_volumes(
         &mut self,
-        job: &JobName,
+        job: &JobKey,
         order: &VolumeOrder,
     ) -> Result<(), Refusal> {
         self.check_none_lingers(job, order)?;
         match order {
-            VolumeOrder::Remove { replica, unused } if self.replays_format_2 => {
-                self.remove_volumes_format_2(job, *replica, *unused)
-            }
-            VolumeOrder::Move { replica, to, serial } if self.replays_format_2 => {
-                self.move_volumes_format_2((job, *replica), to, *serial)
-            }
             VolumeOrder::Remove { replica, unused } => self.remove_volumes(job, *replica, *unused),
             VolumeOrder::RemoveSpare { replica, serial, host } => {
                 self.remove_spare((job, *replica), *serial, host.as_ref())
             }
             VolumeOrder::Abandon { replica } => {
                 let home = self.volumes.home(job, *replica).cloned();
-                self.leave(home.ok_or_else(|| no_volumes(job, Some(*replica)))?, "were abandoned");
+                let home = home.ok_or_else(|| no_volumes(job, Some(*replica)))?;
+                // A folder that only turned up may be another replica's disk, or all the data there is.
+                let state = if home.was_found() { CopyState::Spare } else { CopyState::Unused };
+                self.leave(&home, "were abandoned", state);
                 Ok(())
             }
-            VolumeOrder::Move { replica, to, serial } => {
-                self.move_volumes((job, *replica), to, *serial)
+            VolumeOrder::Move { replica, to, serial, unverified } => {
+                self.move_volumes((job, *replica), to, *serial, *unverified)
             }
         }
     }
 
     /// A process that a restore made the ledger forget has its volumes as much as a task has. On a
     /// silent host, as for a task, only a move or an abandonment is the operator's word for its end.
-    fn check_none_lingers(&self, job: &JobName, order: &VolumeOrder) -> Result<(), Refusal> {
+    fn check_none_lingers(&self, job: &JobKey, order: &VolumeOrder) -> Result<(), Refusal> {
         let (replica, vouches) = match order {
             VolumeOrder::Remove { replica, .. } => (*replica, false),
             VolumeOrder::RemoveSpare { replica, .. } => (Some(*replica), false),
@@ -45,16 +45,19 @@ impl Ledger {
                 (Some(*replica), true)
             }
         };
-        for (&host, folders) in &self.added.volumes.lingering {
+        for (&host, report) in &self.volumes.reports {
             let may_run = |id: &&VolumeId| match self.host(host).standing {
                 Standing::Present => true,
                 Standing::Lost => {
                     !vouches
-                        && self.volumes.get(id, host).is_some_and(|it| it.role == VolumeRole::Home)
+                        && self
+                            .volumes
+                            .get(id, host)
+                            .is_some_and(|it| it.role() == VolumeRole::Home)
                 }
                 Standing::Forgotten => false,
             };
-            let meant = folders.iter().filter(|id| id.job == *job);
+            let meant = report.lingering.iter().filter(|id| id.job == *job);
             if let Some(id) =
                 meant.filter(|id| replica.is_none_or(|it| it == id.replica)).find(may_run)
             {
@@ -70,19 +73,20 @@ impl Ledger {
 
     fn remove_volumes(
         &mut self,
-        job: &JobName,
+        job: &JobKey,
         replica: Option<u32>,
         unused: bool,
     ) -> Result<(), Refusal> {
-        let all = self.volumes.of(job, replica).filter(|it| it.role != VolumeRole::Removing);
+        // A source that was removed may still be waiting for a copy that goes now.
+        let all = self.volumes.of(job, replica).filter(|it| it.state != CopyState::Removing);
         let (doomed, kept): (Vec<_>, Vec<_>) =
-            all.cloned().partition(|it| !unused || self.is_unused(it));
+            all.cloned().partition(|it| !unused || it.is_unused());
         let none = match kept.is_empty() {
             true => no_volumes(job, replica),
             false => Refusal::InUse(format!(
-                "nothing is unused: {job} may get its volumes back, and a spare that is left may be \
-                 its latest data. To delete them all, stop it and leave out --unused; for one replica, \
-                 give --replica in its place, and for one spare --copy too"
+                "nothing is unused: {job} may get its volumes back, and a spare that is left may hold \
+                 data that no other copy has. To delete them all, stop it and leave out --unused; for \
+                 one replica, give --replica in its place, and for one spare --copy too"
             )),
         };
         self.doom(doomed, none)
@@ -90,13 +94,13 @@ impl Ledger {
 
     fn remove_spare(
         &mut self,
-        (job, replica): (&JobName, u32),
+        (job, replica): (&JobKey, u32),
         serial: u64,
         host: Option<&HostName>,
     ) -> Result<(), Refusal> {
         let on = |volume: &Volume| self.host(volume.host).name();
         let spares = self.volumes.of(job, Some(replica)).filter(|it| {
-            (it.role, it.id.serial) == (VolumeRole::Spare, serial)
+            (it.role(), it.id.serial) == (VolumeRole::Spare, serial)
                 && host.is_none_or(|host| host == on(it))
         });
         let spares: Vec<_> = spares.cloned().collect();
@@ -121,27 +125,30 @@ impl Ledger {
         if doomed.is_empty() {
             return Err(none);
         }
-        let has_unused = doomed.iter().any(|it| self.is_unused(it));
+        let has_unused = doomed.iter().any(Volume::is_unused);
         doomed.iter().try_for_each(|it| self.check_unneeded(it, has_unused))?;
-        for volume in doomed {
+        let mut removed = Vec::new();
+        for volume in &doomed {
+            let copy = self.volumes.copy_of(volume).filter(|copy| !doomed.contains(copy));
+            removed.push(volume.in_state(match (copy, &volume.state) {
+                (None, _) => CopyState::Removing,
+                (Some(_), CopyState::Source { .. }) => CopyState::Source { is_removed: true },
+                (Some(copy), _) => {
+                    return Err(Refusal::InUse(format!(
+                        "{} is the source of a move to {}, where the replica has yet to start; repeat \
+                         this when it has",
+                        volume.id,
+                        self.host(copy.host).name()
+                    )));
+                }
+            }));
+        }
+        doomed.iter().for_each(|it| self.release_source(it, false));
+        for volume in removed {
             self.record_volume(&volume, "were removed");
-            self.reassign_copies(&volume.id);
-            self.added.volumes.unsure.remove(&volume.key());
-            self.volumes.put(Volume { role: VolumeRole::Removing, ..volume });
+            self.update(volume);
         }
         Ok(())
-    }
-
-    /// Whether it is a spare that a replica left, or the home of one that a user has scaled away.
-    /// A folder that only turned up may be the home's own disk, or all the data that there is.
-    fn is_unused(&self, volume: &Volume) -> bool {
-        if volume.role != VolumeRole::Home {
-            return !volume.was_found();
-        }
-        // A count that a restore or a rollback brought back may have been followed by a higher one.
-        let job = self.job_named(volume.id.job.as_str());
-        let job = job.filter(|job| self.added.volumes.counted.contains(&job.id));
-        job.is_some_and(|job| volume.id.replica >= job.current.replicas)
     }
 
     /// A replica's place stays taken until its task is known to have ended.
@@ -169,52 +176,152 @@ impl Ledger {
     /// reach it, a copy back cannot merge with one of them, and the highest serial is the latest.
     fn move_volumes(
         &mut self,
-        (job, replica): (&JobName, u32),
+        (job, replica): (&JobKey, u32),
         to: &HostName,
         serial: Option<u64>,
+        unverified: bool,
     ) -> Result<(), Refusal> {
         let host = self.host_named(to.as_str()).ok_or_else(|| Refusal::UnknownHost(to.clone()))?.id;
         let home = self.volumes.home(job, replica).cloned();
-        let is_meant = |home: &&Volume| {
-            serial.is_none_or(|serial| self.folders_of(home).any(|id| id.serial == serial))
-        };
+        let is_meant =
+            |home: &&Volume| serial.is_none_or(|it| home.folders().any(|id| id.serial == it));
         if let Some(home) = home.as_ref().filter(|home| home.host == host).filter(is_meant) {
-            self.vouch_for(home);
+            if !unverified {
+                self.check_comparable(home)?;
+            }
+            self.repeat_move(home, unverified);
             return Ok(());
         }
         let chosen = match serial {
             None => home.clone().ok_or_else(|| no_volumes(job, Some(replica)))?,
-            Some(serial) => {
-                let copies =
-                    self.volumes.of(job, Some(replica)).filter(|it| it.id.serial == serial);
-                copies
-                    .max_by_key(|it| it.host == host)
-                    .cloned()
-                    .ok_or_else(|| no_copy((job, replica), "copy", serial))?
-            }
+            Some(serial) => self.choose_copy((job, replica), serial, host)?.clone(),
         };
-        let folders: Vec<_> = self.folders_of(&chosen).collect();
-        let there = self
-            .volumes
-            .of(job, Some(replica))
-            .filter(|it| it.host == host && self.folders_of(it).any(|id| folders.contains(&id)));
+        let folders: Vec<_> = chosen.folders().collect();
+        let there = self.volumes.of(job, Some(replica));
+        let there =
+            there.filter(|it| it.host == host && it.folders().any(|id| folders.contains(&id)));
         let there: Vec<_> = there.cloned().collect();
-        there.iter().try_for_each(|it| self.check_arrival(it, *it == chosen))?;
-        if let Some(home) = home {
-            self.check_departure(&home)?;
-            self.leave(home, "were left behind");
+        there.iter().try_for_each(|it| self.check_arrival(it))?;
+        home.iter().try_for_each(|home| self.check_departure(home))?;
+        let from = (chosen.host != host).then_some((chosen.id.serial, chosen.host));
+        let source =
+            if unverified || from.is_none() { Source::Unverified } else { Source::Reading };
+        if source == Source::Reading {
+            self.check_source(&chosen)?;
+        } else if !unverified && !chosen.moved_from().is_empty() {
+            return Err(Refusal::InUse(format!(
+                "the replica has not started on {} since a move named it, so it may be half a copy; \
+                 make sure that it is whole, and add --unverified",
+                chosen.id
+            )));
         }
+
+        home.iter().for_each(|home| self.leave(home, "were left behind", CopyState::Spare));
+        self.update(chosen.in_state(match source {
+            Source::Reading => CopyState::Source { is_removed: false },
+            _ => CopyState::Spare,
+        }));
         let id = self.next_volume_id(job, replica);
-        self.reassign_copies(&id);
         there.iter().for_each(|it| self.strike(it));
-        let moved = Volume { id, host, role: VolumeRole::Home, made: true, ..chosen.clone() };
-        self.ask_source(&chosen, &moved);
-        let serials = folders.iter().map(|id| id.serial).collect();
-        self.added.volumes.moved_from.insert(moved.key(), serials);
-        self.record_volume(&moved, "were moved here");
-        self.outdate_copies(&moved);
-        self.volumes.put(moved);
+        let on_disk = OnDisk::Copied(folders.iter().map(|id| id.serial).collect());
+        // To move a home on does not say that it is the latest data, as to name a copy does.
+        let state = match chosen.is_unconfirmed() && serial.is_none() && !unverified {
+            true => CopyState::Unconfirmed(Some(Move { from, source })),
+            false => CopyState::Arriving(Move { from, source }),
+        };
+        let moved = Volume { id, host, on_disk, state, ..chosen };
+        self.record_volume(
+            &moved,
+            if unverified { "were moved here, unverified" } else { "were moved here" },
+        );
+        self.update(moved);
         Ok(())
+    }
+
+    /// An order to move a replica to where it is confirms that place. If the copy there is still
+    /// arriving, the order waives its check, or has its source read again.
+    fn repeat_move(&mut self, home: &Volume, unverified: bool) {
+        let mut home = home.confirmed();
+        if let Some(&Move { from, ref source }) = home.arrival()
+            && *source != Source::Unverified
+        {
+            if unverified {
+                self.record_volume(&home, "are to be used unverified");
+                self.release_source(&home, false);
+            }
+            let source = if unverified { Source::Unverified } else { Source::Reading };
+            home = home.with_arrival(Some(Move { from, source }));
+        }
+        self.update(home);
+    }
+
+    /// A host compares a copy only until it has accepted and renamed it, even if the launch then fails.
+    /// To read the source again after that would vouch for changes that the copy lacks.
+    fn check_comparable(&self, home: &Volume) -> Result<(), Refusal> {
+        let mut all = self.volumes.of(&home.id.job, Some(home.id.replica));
+        let source =
+            all.find(|it| matches!(it.state, CopyState::Source { .. }) && home.is_copy_of(it));
+        match source.filter(|_| home.on_disk == OnDisk::Made) {
+            None => Ok(()),
+            Some(source) => Err(Refusal::InUse(format!(
+                "{} has already taken the copy as {}, and will not compare it again. If you have \
+                 changed the source since, copy it once more and add --copy {}",
+                self.host(home.host).name(),
+                home.id,
+                source.id.serial
+            ))),
+        }
+    }
+
+    /// Of several folders with this serial, one that the replica has had is the source of the rest.
+    /// If a restored ledger cannot know which that is, the operator's choice stands.
+    fn choose_copy(
+        &self,
+        (job, replica): (&JobKey, u32),
+        serial: u64,
+        to: HostId,
+    ) -> Result<&Volume, Refusal> {
+        let copies = self.volumes.of(job, Some(replica)).filter(|it| {
+            it.id.serial == serial && (it.state != CopyState::Removing || it.host == to)
+        });
+        let copies = Vec::from_iter(copies);
+        let has_original = !self.serials_may_repeat() && copies.iter().any(|it| !it.was_found());
+        let best = copies.into_iter().max_by_key(|it| {
+            let is_there = it.host == to;
+            (
+                is_there && self.awaits_resume() && !(it.was_found() && has_original),
+                it.role() == VolumeRole::Home,
+                !it.was_found(),
+                is_there,
+            )
+        });
+        best.ok_or_else(|| no_copy((job, replica), "copy", serial))
+    }
+
+    /// Checks that a copy of `source` can be verified.
+    fn check_source(&self, source: &Volume) -> Result<(), Refusal> {
+        let (id, host) = (&source.id, self.host(source.host));
+        let cause = if source.arrival().is_some_and(|it| it.from.is_none()) {
+            format!("the replica has yet to start on {id} on {}. Start it there first", host.name())
+        } else if source.is_arriving() || !source.moved_from().is_empty() {
+            let original =
+                source.arrival().and_then(|it| it.from).map_or(source.folder().serial, |it| it.0);
+            format!(
+                "the replica has yet to start on the copy on {}. To compare with the original, \
+                 add --copy {original}",
+                host.name()
+            )
+        } else if host.standing != Standing::Present {
+            format!("{} is silent, so it cannot checksum {id}. Bring that host back", host.name())
+        } else if self.users_of(source).next().is_some() {
+            format!("a task still has {id} on {}. Repeat this when it has ended", host.name())
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::InUse(format!(
+            "the new copy cannot be verified: {cause}; or make sure that the copy is whole and has \
+             the latest writes, and add --unverified"
+        )))
     }
 
     /// A task that waits to be launched again could write after the copy, just as a running one.
@@ -231,51 +338,33 @@ impl Ledger {
     }
 
     /// Checks an entry that the new host has under a name of the arriving copy.
-    fn check_arrival(&self, there: &Volume, is_chosen: bool) -> Result<(), Refusal> {
-        let (id @ VolumeId { job, replica, serial }, to) =
-            (&there.id, self.host(there.host).name());
-        let is_new = there.was_found()
-            && self.moved_from(there).is_empty()
-            && !self.added.volumes.outdated.contains(&there.key());
-        Err(Refusal::Invalid(if self.deletions_of(there).next().is_some() {
+    fn check_arrival(&self, there: &Volume) -> Result<(), Refusal> {
+        let (id @ VolumeId { job, .. }, to) = (&there.id, self.host(there.host).name());
+        Err(Refusal::Invalid(if there.state == CopyState::Removing {
             format!("{to} is deleting {id}; when it has, copy the folder again")
         } else if self.users_of(there).next().is_some() {
             format!("a task still has {id} on {to}; run `tailbound stop {job} --wait` first")
-        } else if !is_new && !is_chosen {
-            format!(
-                "{to} already had {id}, which may lack the latest writes, and a new copy would merge \
-                 with its files. If it is the data, as on a disk that was moved, add --copy {serial} here. \
-                 If the data is elsewhere, delete it with `tailbound volume remove {job} --replica \
-                 {replica} --copy {serial} --host {to}`, and copy again"
-            )
         } else {
             return Ok(());
         }))
-    }
-
-    /// Takes back the orders to delete that `is_void` picks, since their names may mean other data now.
-    pub(crate) fn cancel_removals(
-        &mut self,
-        host: HostId,
-        is_void: impl Fn(&Self, &Volume) -> bool,
-    ) {
-        let pending = self.volumes.on(host).filter(|it| it.role == VolumeRole::Removing);
-        for volume in pending.filter(|it| is_void(self, it)).cloned().collect::<Vec<_>>() {
-            self.volumes.put(Volume { role: VolumeRole::Spare, ..volume });
-        }
     }
 
     /// A machine that takes a forgotten host's name may have any disk. And since format 2 kept the
     /// name of a folder that was moved, any host may return with a replica's home under a doomed name.
     pub(super) fn review_removals(&mut self, host: HostId) {
         let was_forgotten = self.host(host).standing == Standing::Forgotten;
-        self.cancel_removals(host, |ledger, Volume { id, .. }| {
-            was_forgotten || ledger.volumes.home(&id.job, id.replica).is_some_and(|it| it.id == *id)
-        });
+        let is_void = |Volume { id, .. }: &Volume| {
+            was_forgotten || self.volumes.home(&id.job, id.replica).is_some_and(|it| it.id == *id)
+        };
+        let doomed =
+            self.volumes.on(host).filter(|it| it.role() == VolumeRole::Removing && is_void(it));
+        for volume in Vec::from_iter(doomed.cloned()) {
+            self.volumes.put(volume.in_state(CopyState::Spare));
+        }
     }
 }
 
-fn no_copy((job, replica): (&JobName, u32), kind: &str, serial: u64) -> Refusal {
+fn no_copy((job, replica): (&JobKey, u32), kind: &str, serial: u64) -> Refusal {
     Refusal::Invalid(format!(
         "replica {replica} of {job} has no {kind} {serial}; `tailbound volume list {job}` shows them"
     ))

@@ -7,24 +7,21 @@
 use tailbound_wire::{Holdings, VolumeId};
 
 use super::volumes::MAX_VOLUMES;
-use crate::{Event, EventKind, HostId, Ledger, Refusal, Standing, Volume, VolumeRole};
-
-/// How many hosts or copies a refusal names.
-const NAMED: usize = 10;
+use crate::{
+    Event, EventKind, HostId, Ledger, Refusal, Standing, Volume, VolumeRole,
+    copy::{CopyState, OnDisk},
+    recovery::{Search, listed},
+};
 
 impl Ledger {
     pub(crate) fn begin_volume_search(&mut self) {
-        for host in (0..self.host_slots()).map(HostId) {
-            if self.host(host).standing != Standing::Forgotten {
-                self.cancel_removals(host, |_, _| true);
-            }
-        }
-        let homes = self.volumes_from(None).filter(|it| it.role == VolumeRole::Home);
-        self.added.volumes.unsure = homes.map(Volume::key).collect();
-        self.added.volumes.restored_at = self.version.index;
-        self.added.volumes.reported.clear();
-        self.added.volumes.counted.clear();
-        self.added.volumes.is_searching = true;
+        // A forgotten host has taken its folders along.
+        let is_gone = |it: &Volume| {
+            it.state == CopyState::Removing && self.host(it.host).standing == Standing::Forgotten
+        };
+        let restored = self.volumes_from(None).filter(|it| !is_gone(it)).map(Volume::restored);
+        Vec::from_iter(restored).into_iter().for_each(|it| self.volumes.put(it));
+        self.open_search();
     }
 
     pub(super) fn take_holdings(&mut self, host: HostId, held: &Holdings) {
@@ -32,24 +29,18 @@ impl Ledger {
         if held.epoch != self.version.epoch {
             return;
         }
+        let is_first = held.epoch > 0 && !self.has_reported_volumes(host);
+        let report = self.volumes.reports.entry(host).or_default();
         if !held.parent.is_empty() {
-            self.volumes.parents.insert(host, held.parent.clone());
+            report.parent = Some(held.parent.clone());
         }
+        (report.epoch, report.lingering) = (held.epoch, held.lingering.clone());
         if !held.cluster.is_empty() {
-            self.added.volumes.mark = Some(held.cluster.clone());
+            self.volumes.marks.insert(held.cluster.clone());
         }
-        match held.lingering.is_empty() {
-            true => self.added.volumes.lingering.remove(&host),
-            false => self.added.volumes.lingering.insert(host, held.lingering.clone()),
-        };
-        match held.is_stopping_forgotten {
-            true => self.added.volumes.stopping_forgotten.insert(host),
-            false => self.added.volumes.stopping_forgotten.remove(&host),
-        };
         for volume in self.volumes.on(host).cloned().collect::<Vec<_>>() {
-            self.check_off(&volume, held);
+            self.check_off(volume, held);
         }
-        let is_first = held.epoch > 0 && self.added.volumes.reported.insert(host).is_none();
         for id in held.volumes.iter().rev() {
             self.take_in((host, id), held, is_first || self.awaits_resume());
         }
@@ -59,136 +50,114 @@ impl Ledger {
     }
 
     /// A folder that a host once had leaves the books only when the host says that it has deleted it.
-    fn check_off(&mut self, volume: &Volume, held: &Holdings) {
-        let seen = self.folders_of(volume).find(|id| held.volumes.binary_search(id).is_ok());
-        let was_seen = volume.made && self.moved_from(volume).is_empty();
+    fn check_off(&mut self, volume: Volume, held: &Holdings) {
+        let seen = volume.folders().find(|id| held.volumes.binary_search(id).is_ok());
+        let is_gone = volume.on_disk != OnDisk::Made || held.deleted.contains(&volume.id);
         match seen {
-            Some(id) if id == volume.id => self.note_made(&id, volume.host),
-            Some(id) if self.moved_from(volume) != [id.serial] => {
-                self.added.volumes.moved_from.insert(volume.key(), vec![id.serial]);
-                self.reassign_copies(&id);
-            }
-            None if volume.role == VolumeRole::Removing
-                && (!was_seen || held.deleted.contains(&volume.id)) =>
-            {
-                self.strike(volume);
-            }
-            _ => {}
+            Some(id) if id == volume.id => self.update(Volume { on_disk: OnDisk::Made, ..volume }),
+            Some(id) => self.update(Volume { on_disk: OnDisk::Copied(vec![id.serial]), ..volume }),
+            None if volume.state == CopyState::Removing && is_gone => self.strike(&volume),
+            None => {}
         }
     }
 
     /// Lists a folder that the books lack. It is a spare, unless a restore `may_have_lost` it.
     fn take_in(&mut self, (host, id): (HostId, &VolumeId), held: &Holdings, may_have_lost: bool) {
         let copies = || self.volumes.of(&id.job, Some(id.replica));
-        let is_listed = |it: &Volume| it.host == host && self.folders_of(it).any(|it| it == *id);
+        let is_listed = |it: &Volume| it.host == host && it.folders().any(|it| it == *id);
         if copies().any(is_listed) || self.volumes.len() >= MAX_VOLUMES {
             return;
         }
         let mark = held.foreign.iter().find(|(foreign, _)| foreign == id).map(|(_, mark)| mark);
-        let is_own = mark.is_none_or(|mark| self.added.volumes.former_marks.contains(mark));
-        let gives_way = |other: &Volume| match other.role {
+        let is_own = mark.is_none_or(|mark| self.volumes.marks.contains(mark));
+        let gives_way = |other: &Volume| match other.role() {
             VolumeRole::Spare if other.was_found() => true,
-            VolumeRole::Home if !self.is_unsure(other) => false,
+            VolumeRole::Home if !other.is_unconfirmed() => false,
             _ => other.id < *id,
         };
         let is_latest = may_have_lost && is_own && copies().all(gives_way);
-        let (id, names, role) = (id.clone(), Vec::new(), VolumeRole::Spare);
-        let volume = Volume { id, host, names, role, made: true };
+        let (id, names, on_disk) = (id.clone(), Vec::new(), OnDisk::Made);
+        let volume = Volume { id, host, names, on_disk, state: CopyState::Spare };
         self.record_volume(&volume, "were found");
         self.volumes.put(volume.clone());
-        let home = self.volumes.home(&volume.id.job, volume.id.replica).cloned();
         if is_latest {
-            self.make_home(volume);
-        } else if let Some(home) = home.filter(|it| self.awaits_resume() && !self.is_unsure(it)) {
-            self.outdate_copies(&home);
+            self.make_home(&volume, CopyState::Unconfirmed(None));
         }
     }
 
     /// The replica ran on this folder until the restore, so it had not been moved off it.
     fn take_as_live(&mut self, host: HostId, id: &VolumeId) {
         let Some(volume) = self.volumes.get(id, host).cloned() else { return };
-        let is_outdated = |home: &Volume| home.id < *id || self.is_unsure(home);
-        if volume.role == VolumeRole::Spare
-            && self.volumes.home(&id.job, id.replica).is_some_and(is_outdated)
-        {
-            self.make_home(volume.clone());
-        }
-        self.vouch_for(&volume);
-    }
-
-    /// Whether the replica may have run on `spare` since it last did on `home`. Their serials do not
-    /// tell if the home was only copied and never used, or if the backup is of format 2.
-    fn may_be_behind(&self, home: &Volume, spare: &Volume) -> bool {
-        let notes = &self.added.volumes;
-        match self.is_unsure(home) {
-            true if notes.upgraded_at == Some(notes.restored_at) => true,
-            true => self.folder_of(home) <= self.folder_of(spare),
-            false => spare.was_found() && home.id < spare.id,
+        let is_outdated = |home: &Volume| home.id < *id || home.is_unconfirmed();
+        let home = self.volumes.home(&id.job, id.replica);
+        if volume.role() == VolumeRole::Spare && home.is_some_and(is_outdated) {
+            self.make_home(&volume, CopyState::Current);
+        } else {
+            self.update(volume.confirmed());
         }
     }
 
-    fn make_home(&mut self, volume: Volume) {
+    fn make_home(&mut self, volume: &Volume, state: CopyState) {
         if let Some(home) = self.volumes.home(&volume.id.job, volume.id.replica).cloned() {
-            self.leave(home, "gave way to a copy that was found");
+            self.leave(&home, "gave way to a copy that was found", CopyState::Spare);
         }
-        self.added.volumes.unsure.insert(volume.key());
-        self.volumes.put(Volume { role: VolumeRole::Home, ..volume });
+        self.update(volume.in_state(state));
     }
 
-    /// Takes a home for its replica's latest data.
-    pub(super) fn vouch_for(&mut self, home: &Volume) {
-        if self.added.volumes.unsure.remove(&home.key()).is_some() {
-            self.reassign(home.host);
-            self.outdate_copies(home);
-        }
-    }
-
-    pub(super) fn resume_volumes(&mut self, force: bool) -> Result<(), Refusal> {
+    pub(crate) fn resume_volumes(&mut self, force: bool) -> Result<(), Refusal> {
         if !self.awaits_resume() {
             return Ok(());
         }
-        if !force {
-            self.check_search_is_over()?;
+        if let Some(doubt) = self.doubt_of_search().filter(|_| !force) {
+            return Err(Refusal::InUse(doubt));
         }
-        self.added.volumes.is_searching = false;
+        self.recovery.search = Search::Closed;
         // One that no task has may still give way to a newer copy that turns up.
         let homes = self.volumes_from(None).filter(|it| self.users_of(it).next().is_some());
-        for home in homes.cloned().collect::<Vec<_>>() {
-            self.vouch_for(&home);
-        }
+        Vec::from_iter(homes.map(Volume::confirmed)).into_iter().for_each(|it| self.update(it));
         self.record(Event::new(EventKind::Volume).because("volumes were resumed after a restore"));
         Ok(())
     }
 
-    fn check_search_is_over(&self) -> Result<(), Refusal> {
-        let hosts = self.unreported_hosts().map(|host| host.name().to_string());
-        if let Some(hosts) = listed(hosts) {
-            return Err(Refusal::InUse(format!(
-                "these hosts have not reported their volumes since the restore: {hosts}. Bring them \
-                 back; or make sure that they are off and hold no newer data, and add --force"
-            )));
+    /// Why some replica's latest data may not have been found yet.
+    pub fn doubt_of_search(&self) -> Option<String> {
+        const CURE: &str = "Bring them back; or make sure that they are off and hold no newer data, and add --force";
+        let Search::Open { has_order, listed: late } = &self.recovery.search else { return None };
+        let silent = self.hosts_after("").filter(|host| !self.has_reported_volumes(host.id));
+        if let Some(hosts) = listed(silent.map(|host| host.name().to_string())) {
+            return Some(format!(
+                "these hosts have not reported their volumes since the restore: {hosts}. {CURE}"
+            ));
         }
-        let is_newer = |it: &&Volume| match self.volumes.home(&it.id.job, it.id.replica) {
-            _ if it.role != VolumeRole::Spare => false,
-            None => it.was_found(),
-            Some(home) => self.may_be_behind(home, it),
+        let late = late.iter().filter(|(host, then)| self.is_missing(host, **then));
+        if let Some(hosts) = listed(late.map(|(host, _)| host.to_string())) {
+            return Some(format!(
+                "these hosts joined after the backup, have volumes, and are not back: {hosts}. {CURE}"
+            ));
+        }
+        // Serials do not tell if the home was only copied and never used.
+        let may_be_newer = |spare: &&Volume| match self
+            .volumes
+            .home(&spare.id.job, spare.id.replica)
+        {
+            _ if spare.role() != VolumeRole::Spare => false,
+            None => spare.was_found(),
+            Some(home) if home.is_unconfirmed() => !has_order || home.folder() <= spare.folder(),
+            Some(home) => spare.was_found() && home.id < spare.id,
         };
-        let copies = self.volumes_from(None).filter(is_newer);
-        match listed(copies.map(|it| format!("{} on {}", it.id, self.host(it.host).name()))) {
-            None => Ok(()),
-            Some(copies) => Err(Refusal::InUse(format!(
+        let copies = self.volumes_from(None).filter(may_be_newer);
+        if let Some(copies) =
+            listed(copies.map(|it| format!("{} on {}", it.id, self.host(it.host).name())))
+        {
+            return Some(format!(
                 "these spares may be newer than what their replicas would start on: {copies}. Choose one \
                  with `tailbound volume move JOB --replica N --to HOST --copy NUMBER`, or add --force"
-            ))),
+            ));
         }
-    }
-}
-
-fn listed(mut all: impl Iterator<Item = String>) -> Option<String> {
-    let named: Vec<_> = all.by_ref().take(NAMED).collect();
-    match all.count() {
-        _ if named.is_empty() => None,
-        0 => Some(named.join(", ")),
-        more => Some(format!("{} and {more} more", named.join(", "))),
+        Some(format!(
+            "{}. So a host that got volumes since then would not be missed; make sure that `tailbound \
+             hosts` shows every host, and add --force",
+            self.missing_lists()?
+        ))
     }
 }

@@ -1,11 +1,12 @@
 //! The rule that binds a replica to its volumes, and the steps that orders and reports share.
 
-use tailbound_model::{JobName, JobSpec, TaskId, TaskState};
-use tailbound_wire::{Count, Source, VolumeId};
+use tailbound_model::{JobId, JobKey, JobSpec, TaskId, TaskState};
+use tailbound_wire::{Source, VolumeId};
 
 use crate::{
     Afterwards, Conflict, Event, EventKind, Host, HostId, Intent, Job, Ledger, Refusal, Standing,
-    Task, Volume, VolumeRole,
+    Task, Volume,
+    copy::{CopyState, Move, OnDisk},
 };
 
 /// Several for each service task of the largest cell.
@@ -54,8 +55,8 @@ impl Ledger {
         let (name, wanted) = (job.name().clone(), job.spec().template.volumes.clone());
         let mut volume = self.volumes.home(&name, task.index).cloned().unwrap_or_else(|| {
             let id = self.next_volume_id(&name, task.index);
-            let (names, role) = (Vec::new(), VolumeRole::Home);
-            let volume = Volume { id, host: task.host, names, role, made: false };
+            let (names, on_disk, state) = (Vec::new(), OnDisk::Unmade, CopyState::Current);
+            let volume = Volume { id, host: task.host, names, on_disk, state };
             self.record_volume(&volume, "were created");
             volume
         });
@@ -63,119 +64,101 @@ impl Ledger {
         volume.names.sort_unstable();
         volume.names.dedup();
         let serial = volume.id.serial;
-        if !self.awaits_resume() {
-            self.added.volumes.unsure.remove(&volume.key());
+        if volume.state == CopyState::ScaledAway {
+            volume.state = CopyState::Current;
         }
-        self.volumes.put(volume);
+        self.volumes.put(if self.awaits_resume() { volume } else { volume.confirmed() });
         Some(serial)
     }
 
+    /// Notes which homes a job's new version leaves behind. `lowered_from` is the count that a user
+    /// had given before, if this version is a user's too.
+    pub(super) fn note_replica_count(&mut self, job: JobId, lowered_from: u32) {
+        let job = &self.jobs[&job];
+        let (count, has_volumes) = (job.current.replicas, job.has_volumes());
+        let changed = self.volumes.of(job.name(), None).filter_map(|it| match it.state {
+            CopyState::Current if has_volumes && (count..lowered_from).contains(&it.id.replica) => {
+                Some(it.in_state(CopyState::ScaledAway))
+            }
+            CopyState::ScaledAway if it.id.replica < count => Some(it.in_state(CopyState::Current)),
+            _ => None,
+        });
+        Vec::from_iter(changed).into_iter().for_each(|it| self.volumes.put(it));
+    }
+
     /// A name above every one that the replica has.
-    pub(super) fn next_volume_id(&self, job: &JobName, replica: u32) -> VolumeId {
+    pub(super) fn next_volume_id(&self, job: &JobKey, replica: u32) -> VolumeId {
         let newest = self.volumes.of(job, Some(replica)).next_back();
         let serial = newest.map_or(0, |newest| newest.id.serial.saturating_add(1));
         VolumeId { job: job.clone(), replica, serial: serial.max(self.stamp.wall.0) }
     }
 
-    /// Notes that a task has run, and so may have written to its volumes.
+    /// Notes that a task has run. Its host lets that happen only on a copy that it has accepted.
     pub(super) fn note_volumes_used(&mut self, task: &Task) {
-        if let Some(id) = self.jobs[&task.job].volume_of(task) {
-            self.note_made(&id, task.host);
-            self.drop_source(&(id, task.host));
-        }
-    }
-
-    /// Has the old host of a moved folder count it, if that host can be asked.
-    pub(super) fn ask_source(&mut self, source: &Volume, copy: &Volume) {
-        let can_tell =
-            source.host != copy.host && self.host(source.host).standing == Standing::Present;
-        let state = if can_tell { Source::Counting } else { Source::Counted(Count::new()) };
-        self.added.volumes.sources.insert(copy.key(), (source.key(), state));
-        self.reassign(source.host);
-    }
-
-    /// Passes on what `host` has counted in one folder, or with `None` ceases to wait for any.
-    pub(super) fn take_count(&mut self, host: HostId, counted: Option<&(VolumeId, Count)>) {
-        let awaited =
-            self.uncounted_on(host).filter(|(id, _)| counted.is_none_or(|it| it.0 == **id));
-        for copy in awaited.map(|(_, copy)| copy.clone()).collect::<Vec<_>>() {
-            let count = counted.map(|it| it.1.clone()).unwrap_or_default();
-            self.added.volumes.sources[&copy].1 = Source::Counted(count);
-            self.reassign(host);
-            self.reassign(copy.1);
-        }
-    }
-
-    fn drop_source(&mut self, copy: &(VolumeId, HostId)) {
-        if self.added.volumes.untried.remove(copy).is_some() {
-            self.reassign_copies(&copy.0);
-        }
-        if let Some(((_, host), _)) = self.added.volumes.sources.remove(copy) {
-            self.reassign(host);
-            self.reassign(copy.1);
-        }
-    }
-
-    /// A copy that was found before a task ended may lack its last writes.
-    pub(super) fn note_volumes_released(&mut self, task: &Task) {
         let id = self.jobs[&task.job].volume_of(task);
-        if let Some(volume) = id.and_then(|id| self.volumes.get(&id, task.host)).cloned() {
-            self.outdate_copies(&volume);
+        let Some(volume) = id.and_then(|id| self.volumes.get(&id, task.host)) else { return };
+        let mut used = Volume { on_disk: OnDisk::Made, ..volume.clone() };
+        if used.is_arriving() {
+            self.release_source(&used, true);
+            used = used.with_arrival(None);
+        }
+        self.update(used);
+    }
+
+    /// Passes what `host` has read in the folder `id` on to the host of its copy.
+    pub(super) fn take_source(&mut self, host: HostId, (id, source): &(VolumeId, Source)) {
+        let copy = self.volumes.get(id, host).and_then(|it| self.volumes.copy_of(it));
+        if let Some(copy) = copy
+            && let Some(&Move { from, source: Source::Reading }) = copy.arrival()
+            && matches!(source, Source::Read(_) | Source::Unreadable(_))
+        {
+            self.update(copy.with_arrival(Some(Move { from, source: source.clone() })));
         }
     }
 
-    /// Notes that what other hosts have under the name of its folder may be older.
-    pub(super) fn outdate_copies(&mut self, latest: &Volume) {
-        let name = self.folder_of(latest);
-        let copies = self.volumes.of(&name.job, Some(name.replica));
-        let copies = copies.filter(|it| it.host != latest.host && self.folder_of(it) == name);
-        let copies: Vec<_> = copies.map(Volume::key).collect();
-        self.added.volumes.outdated.extend(copies);
-    }
-
-    /// Notes that the host has the folder, under its own name.
-    pub(super) fn note_made(&mut self, id: &VolumeId, host: HostId) {
-        if self.added.volumes.moved_from.remove(&(id.clone(), host)).is_some() {
-            self.reassign_copies(id);
-        }
-        if let Some(volume) = self.volumes.get(id, host).filter(|volume| !volume.made) {
-            self.volumes.put(Volume { made: true, ..volume.clone() });
-            self.reassign(host);
+    /// Ends a source's part in the move to `copy`. Unless that was verified, it may be the only data.
+    pub(super) fn release_source(&mut self, copy: &Volume, is_verified: bool) {
+        let source =
+            self.volumes.of(&copy.id.job, Some(copy.id.replica)).find(|it| copy.is_copy_of(it));
+        if let Some(source) = source
+            && let CopyState::Source { is_removed } = source.state
+        {
+            self.update(source.in_state(match (is_verified, is_removed) {
+                (true, true) => CopyState::Removing,
+                (true, false) => CopyState::Unused,
+                (false, _) => CopyState::Spare,
+            }));
         }
     }
 
-    /// What a host is told of one copy may depend on the replica's others.
-    pub(super) fn reassign_copies(&mut self, id: &VolumeId) {
-        let hosts: Vec<_> = self.volumes.of(&id.job, Some(id.replica)).map(|it| it.host).collect();
-        hosts.into_iter().for_each(|host| self.reassign(host));
+    /// Stores a changed entry. What a host is told of one folder may depend on the replica's others.
+    pub(super) fn update(&mut self, volume: Volume) {
+        if self.volumes.get(&volume.id, volume.host) != Some(&volume) {
+            let all = self.volumes.of(&volume.id.job, Some(volume.id.replica));
+            let hosts = Vec::from_iter(all.map(|it| it.host).chain([volume.host]));
+            self.volumes.put(volume);
+            hosts.into_iter().for_each(|host| self.reassign(host));
+        }
     }
 
     /// Takes an entry off the books.
     pub(super) fn strike(&mut self, volume: &Volume) {
         self.reassign(volume.host);
         self.volumes.remove(&volume.id, volume.host);
-        self.added.volumes.moved_from.remove(&volume.key());
-        self.drop_source(&volume.key());
-        self.added.volumes.outdated.remove(&volume.key());
-        self.added.volumes.unsure.remove(&volume.key());
     }
 
     /// Takes a replica off its home. On a silent host the operator's word stands for its end.
-    pub(super) fn leave(&mut self, home: Volume, what: &str) {
+    pub(super) fn leave(&mut self, home: &Volume, what: &str, state: CopyState) {
         let reason = format!("its volumes {what}");
-        for task in self.users_of(&home).map(Task::reference).collect::<Vec<_>>() {
+        for task in self.users_of(home).map(Task::reference).collect::<Vec<_>>() {
             match self.host(home.host).standing {
                 Standing::Present => self.stop_task(task, Afterwards::Nothing, Some(&reason)),
                 _ => self.finish_task(task, TaskState::Lost, Some(&reason)),
             }
         }
-        self.record_volume(&home, what);
-        self.added.volumes.unsure.remove(&home.key());
-        self.drop_source(&home.key());
-        if self.added.volumes.moved_from.contains_key(&home.key()) {
-            self.reassign_copies(&home.id);
-        }
-        self.volumes.put(Volume { role: VolumeRole::Spare, ..home });
+        self.record_volume(home, what);
+        self.release_source(home, false);
+        self.update(home.in_state(state));
     }
 
     pub(super) fn record_volume(&mut self, Volume { id, host, .. }: &Volume, what: &str) {
@@ -184,7 +167,7 @@ impl Ledger {
     }
 }
 
-pub(super) fn no_volumes(job: &JobName, replica: Option<u32>) -> Refusal {
+pub(super) fn no_volumes(job: &JobKey, replica: Option<u32>) -> Refusal {
     let whose = replica.map_or(job.to_string(), |replica| format!("replica {replica} of {job}"));
     Refusal::NoVolumes(whose)
 }

@@ -48,7 +48,7 @@ impl Block {
     fn seal(events: &Vector<Arc<Event>>) -> Self {
         let plain = events.iter().fold(Vec::new(), |plain, event| {
             let unnumbered = EventRef { sequence: 0, ..event.borrowed() };
-            postcard::to_extend(&unnumbered, plain).expect("an event can be encoded")
+            tailbound_codec::append(&unnumbered, plain)
         });
         let mut deflated = Vec::new();
         DeflateEncoder::new(&plain[..], Compression::new(2))
@@ -70,7 +70,7 @@ impl Block {
             let mut rest = &plain[..];
             Topics::of((0..BLOCK_EVENTS).map(|_| {
                 let event;
-                (event, rest) = postcard::take_from_bytes(rest).expect(SEALED);
+                (event, rest) = tailbound_codec::take(rest).expect(SEALED);
                 event
             }))
         });
@@ -82,9 +82,9 @@ impl Block {
         let plain = self.inflate();
         let (mut rest, mut found) = (&plain[..], Vec::new());
         for sequence in first..first + BLOCK_EVENTS {
-            let (event, after) = postcard::take_from_bytes(rest).expect(SEALED);
+            let (event, after) = tailbound_codec::take(rest).expect(SEALED);
             if wanted(&EventRef { sequence, ..event }) {
-                found.push(Event { sequence, ..postcard::from_bytes(rest).expect(SEALED) });
+                found.push(Event { sequence, ..tailbound_codec::decode(rest).expect(SEALED) });
             }
             rest = after;
         }
@@ -181,7 +181,7 @@ mod tests {
     #[test]
     fn a_search_by_topic_finds_every_event_and_opens_few_blocks() {
         let written = log_of(100 * BLOCK_EVENTS);
-        let restored = postcard::from_bytes(&postcard::to_stdvec(&written).unwrap()).unwrap();
+        let restored = tailbound_codec::decode(&tailbound_codec::encode(&written)).unwrap();
         for log in [written, restored] {
             let seen = std::cell::Cell::new(0);
             let on_host = |event: &EventRef| {
@@ -214,10 +214,10 @@ mod tests {
     #[test]
     fn the_newest_are_kept_in_a_few_bytes_each() {
         let last = KEPT_EVENTS + 5 * BLOCK_EVENTS;
-        let stored = postcard::to_stdvec(&log_of(last)).unwrap();
+        let stored = tailbound_codec::encode(&log_of(last));
         assert!((stored.len() as u64) < 12 * KEPT_EVENTS, "{} bytes", stored.len());
 
-        let log: EventLog = postcard::from_bytes(&stored).unwrap();
+        let log: EventLog = tailbound_codec::decode(&stored).unwrap();
         let Range { start, end } = log.kept();
         assert_eq!(end, last + 1);
         assert!((KEPT_EVENTS..KEPT_EVENTS + 2 * BLOCK_EVENTS).contains(&(end - start)));

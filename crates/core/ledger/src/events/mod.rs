@@ -10,7 +10,7 @@ pub(crate) use numbering::Numbering;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, JobName, Resources, TaskId, UnixMillis};
+use tailbound_model::{DEFAULT_TEAM, HostName, JobKey, Resources, TaskId, UnixMillis};
 
 pub(crate) use self::log::EventLog;
 pub use self::{log::KEPT_EVENTS, topics::Topic};
@@ -20,7 +20,7 @@ const MAX_REASON_BYTES: usize = 2000;
 
 /// Something that happened.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Event<Job = JobName, Host = HostName, Text = Arc<str>> {
+pub struct Event<Job = JobKey, Host = HostName, Text = Arc<str>> {
     /// Counts events from 1, without gaps.
     pub sequence: u64,
     /// The log entry that caused it.
@@ -39,12 +39,22 @@ pub struct Event<Job = JobName, Host = HostName, Text = Arc<str>> {
     pub amount: Option<Resources>,
     /// Why, with the measurements behind it.
     pub reason: Option<Text>,
-    /// The name of the API token whose request caused it.
+    /// The name of the API token whose request caused it, after its team as in a job's key.
     pub by: Option<Text>,
+    /// The team that it concerns, if it names no job.
+    pub team: Option<Text>,
 }
 
 /// An [`Event`] that borrows its text, so that many can be looked through cheaply.
 pub type EventRef<'a> = Event<&'a str, &'a str, &'a str>;
+
+impl<'a> EventRef<'a> {
+    /// The team to which it belongs, or `None` if it is about what all teams share.
+    pub fn owner(&self) -> Option<&'a str> {
+        let of_job = self.job.map(JobKey::team_of);
+        of_job.or(self.team).or((self.kind == EventKind::Access).then_some(DEFAULT_TEAM))
+    }
+}
 
 macro_rules! kinds {
     ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
@@ -130,8 +140,22 @@ kinds! {
     Shaping = "shaping",
     /// A host has load-tested a replica.
     LoadTested = "load_tested",
-    /// A token, a secret or a node's admission changed.
+    /// A team, a token, a secret or a node's admission changed.
     Access = "access",
+    /// Every server has been upgraded, and the cluster has a new version.
+    Upgraded = "upgraded",
+    /// A host flaps, loses packets or has turned slow.
+    HostSick = "host_sick",
+    /// A sick host has shown no symptom for a while, and may be tried again.
+    HostProbation = "host_probation",
+    /// Nothing is held against a host any more.
+    HostWell = "host_well",
+    /// A canary was promoted, and the rest of its rollout began.
+    Promoted = "promoted",
+    /// A run will never start, since one that it waited for did not succeed.
+    RunSkipped = "run_skipped",
+    /// A client ran the command in `reason` inside the task.
+    Exec = "exec",
 }
 
 impl Event {
@@ -147,12 +171,13 @@ impl Event {
             amount: None,
             reason: None,
             by: None,
+            team: None,
         }
     }
 
     fn borrowed(&self) -> EventRef<'_> {
         let Self { sequence, index, time, kind, task, amount, .. } = *self;
-        let job = self.job.as_ref().map(JobName::as_str);
+        let job = self.job.as_ref().map(JobKey::as_str);
         let host = self.host.as_ref().map(HostName::as_str);
         Event {
             sequence,
@@ -165,10 +190,11 @@ impl Event {
             amount,
             reason: self.reason.as_deref(),
             by: self.by.as_deref(),
+            team: self.team.as_deref(),
         }
     }
 
-    pub(crate) fn job(self, job: &JobName) -> Self {
+    pub(crate) fn job(self, job: &JobKey) -> Self {
         Self { job: Some(job.clone()), ..self }
     }
 

@@ -9,6 +9,8 @@ use super::{EventKind, EventRef};
 pub enum Topic<'a> {
     /// The job with this name.
     Job(&'a str),
+    /// A refusal of the job with this name.
+    Refusal(&'a str),
     /// The host with this name.
     Host(&'a str),
     /// Any event of this kind.
@@ -39,7 +41,8 @@ impl Topics {
         let mut latest = None;
         let topics = events.flat_map(|EventRef { kind, job, host, time, .. }| {
             latest = latest.max(Some(time.0));
-            [Some(Topic::Kind(kind)), job.map(Topic::Job), host.map(Topic::Host)]
+            let refusal = job.filter(|_| kind == EventKind::Refused).map(Topic::Refusal);
+            [Some(Topic::Kind(kind)), job.map(Topic::Job), host.map(Topic::Host), refusal]
         });
         let mut fingerprints: Vec<_> = topics.flatten().map(Topic::fingerprint).collect();
         fingerprints.sort_unstable();

@@ -7,6 +7,7 @@ use super::*;
 
 mod addresses;
 mod room;
+mod standby;
 mod stopping;
 
 const DRAIN: Duration = Duration::from_secs(6);
@@ -56,6 +57,7 @@ struct Host {
     now: Mono,
     weather: Weather,
     epoch: u64,
+    roll_call: u64,
     version: u64,
     memos: BTreeMap<TaskId, Memo>,
 }
@@ -77,7 +79,10 @@ fn task(class: Class, batch: bool) -> TaskAssignment {
         desired: Desired::Run,
         priors: Vec::new(),
         reliance: None,
-        callers: Vec::new(),
+        despite: Vec::new(),
+        share: Default::default(),
+        secret_files: Default::default(),
+        run: 0,
     }
 }
 
@@ -89,7 +94,8 @@ fn with_check(mut task: TaskAssignment, purpose: Purpose) -> TaskAssignment {
     let (interval, timeout) = (Duration::from_secs(1), Duration::from_secs(1));
     let check = Some(Check { probe: Probe::Tcp, port: None, interval, timeout, failures: 2 });
     let template = Arc::make_mut(&mut task.template);
-    *(if purpose == Purpose::Ready { &mut template.ready } else { &mut template.live }) = check;
+    *(if purpose == Purpose::Ready { &mut template.ready } else { &mut template.live }) =
+        check.map(Box::new);
     task
 }
 
@@ -101,6 +107,7 @@ impl Host {
             now: Mono(1),
             weather: Weather::default(),
             epoch: 0,
+            roll_call: 0,
             version: 0,
             memos: BTreeMap::new(),
         }
@@ -122,13 +129,19 @@ impl Host {
 
     /// Assigns tasks with ids from 1.
     fn assign(&mut self, tasks: &[&TaskAssignment]) -> String {
+        self.assign_from(1, tasks)
+    }
+
+    fn assign_from(&mut self, first: u64, tasks: &[&TaskAssignment]) -> String {
         self.version += 1;
         self.life.handle_assignment(Assignment {
             removals: Vec::new(),
             sources: Vec::new(),
             version: Version { epoch: self.epoch, index: self.version },
             incarnation: Incarnation(1),
-            tasks: (1..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),
+            tasks: (first..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),
+            roll_call: self.roll_call,
+            freeze_batch: false,
         });
         self.wait(0)
     }
@@ -163,6 +176,7 @@ impl Host {
                     continue;
                 }
                 Action::Launch { .. } => "launch".into(),
+                Action::Release { .. } => "release".into(),
                 Action::Probe { purpose, .. } => format!("probe {purpose:?}"),
                 Action::Terminate { main: None } => "terminate the rest".into(),
                 Action::Terminate { .. } => "terminate".into(),
@@ -322,12 +336,26 @@ fn an_evicted_task_has_its_whole_time_to_save_unless_it_is_filling_the_disk() {
 }
 
 #[test]
+fn a_kill_for_the_hosts_lack_of_memory_is_not_blamed_on_the_task() {
+    let reached = Reached { killed: 1, host_ran_out: true, refused: 0 };
+    for (task, end) in
+        [(task(Class::BestEffort, true), "Evicted"), (task(Class::Reserved, false), "Backoff")]
+    {
+        let mut host = Host::running(&task);
+        host.life.handle_limits(host.now, ONE, reached);
+        let said = host.exited(1, Exit::Signal(9), true);
+        assert!(said.contains(end) && said.contains("its host ran out of memory"), "{said}");
+        assert!(!said.contains("raise"), "{said}");
+    }
+}
+
+#[test]
 fn any_oom_kill_fails_a_batch_task_even_if_its_agent_dies_on_removing_its_group() {
     let batch = task(Class::BestEffort, true);
     assert!(Host::running(&batch).exited(1, Exit::Code(0), true).contains("Failed(\"out of mem"));
 
     let mut host = Host::running(&batch);
-    host.life.handle_limits(host.now, ONE, Reached { killed: 1, refused: 0 });
+    host.life.handle_limits(host.now, ONE, Reached { killed: 1, ..Reached::default() });
     assert_eq!(host.wait(0), "1 terminate");
     host.restart();
     host.exited(1, Exit::Code(0), false);
@@ -396,7 +424,7 @@ fn a_services_killed_workers_are_told_as_they_double_and_do_not_end_it() {
     let mut host = Host::running(&task(Class::Reserved, false));
     let mut told = Vec::new();
     for killed in 0..=9 {
-        host.life.handle_limits(host.now, ONE, Reached { killed, refused: 0 });
+        host.life.handle_limits(host.now, ONE, Reached { killed, ..Reached::default() });
         told.extend(host.wait(1000).starts_with("1 out of memory").then_some(killed));
     }
     assert_eq!(told, [1, 2, 4, 8]);
@@ -516,4 +544,42 @@ fn a_replica_that_waits_for_its_earlier_copy_says_so() {
     assert!(said.contains("2 Backoff { reason: \"it waits for its earlier copy"), "{said}");
     assert!(host.life.settled().is_some());
     assert_eq!(host.exited(1, Exit::Code(0), false), "1 Ended(Stopped), 2 launch");
+}
+
+#[test]
+fn restored_servers_hear_that_a_replica_whose_launch_is_under_way_has_no_process() {
+    let (service, mut host) = (task(Class::Reserved, false), Host::new());
+    assert_eq!(host.assign(&[&service]), "1 launch");
+    host.epoch += 1;
+    assert!(host.assign(&[&service]).contains("Starting"));
+    assert_eq!(host.assign(&[&service]), "");
+}
+
+#[test]
+fn a_roll_call_has_every_task_and_the_strays_reported_again() {
+    let service = task(Class::Reserved, false);
+    let mut host = Host::running(&service);
+    let strays = |host: &mut Host| host.life.take_strays().map(|it| it.count);
+    assert_eq!([strays(&mut host), strays(&mut host)], [Some(0), None]);
+    assert_eq!(host.assign(&[&service]), "");
+    host.roll_call += 1;
+    assert_ne!(host.assign(&[&service]), "");
+    assert_eq!(strays(&mut host), Some(0));
+    host.assign(&[]);
+    assert_eq!(strays(&mut host), Some(1));
+    host.exited(1, Exit::Code(0), false);
+    assert_eq!(strays(&mut host), Some(0));
+}
+
+#[test]
+fn a_hello_names_an_adopted_replica_only_while_its_process_lives() {
+    let mut host = Host::running(&task(Class::Reserved, false));
+    let alive = host.life.alive();
+    assert!(alive[&ONE].ready);
+    host.restart();
+    assert!(host.life.alive().is_empty());
+    host.started(1);
+    assert_eq!(host.life.alive(), alive);
+    host.exited(1, Exit::Unseen, false);
+    assert!(host.life.alive().is_empty());
 }

@@ -60,7 +60,7 @@ fn a_breach_bars_a_newcomer_but_not_its_own_job_a_dependency_or_an_heir() {
     }
     let mut host = Host::new();
     host.weather.breaching = Some(JobId(7));
-    let called = TaskAssignment { callers: vec![JobId(7)], ..web.clone() };
+    let called = TaskAssignment { despite: vec![JobId(7)], ..web.clone() };
     assert_eq!(host.assign(&[&called]), "1 launch");
 
     let mut host = Host::running(&web);

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use rand::seq::SliceRandom;
-use tailbound_ledger::{Change, Host, HostId, Job, Task};
+use tailbound_ledger::{BatchChange, Change, Host, HostId, Job, Task};
 use tailbound_model::JobId;
 
 use super::{
@@ -12,6 +12,8 @@ use super::{
     line::Line,
     openings::Openings,
     overfill::overfill,
+    reclaim::{Reclaimer, is_due, place_reclaimed},
+    reserve::RESERVE_AFTER,
     room::{Need, Room},
     round::Round,
     spread::Spread,
@@ -22,6 +24,9 @@ use crate::{Survey, placement::eligible_hosts};
 const MAX_PLACEMENTS: usize = 1000;
 /// In its place while services are being admitted, since their entries are applied after these.
 const MAX_PLACEMENTS_AMONG_ADMISSIONS: usize = 200;
+/// Or this many for each second since the last call. Where commits are slow, so is every admission, and
+/// a longer entry adds the same share to that.
+const RATE_AMONG_ADMISSIONS: f32 = 30_000.0;
 /// In its place while reports wait. Their starts and ends take well under an entry's worth of reports.
 const MAX_PLACEMENTS_IN_CONGESTION: usize = 100;
 /// That applies once this many starts are unconfirmed: under a second of the log's work.
@@ -38,23 +43,44 @@ const HURRIED_SAMPLE: usize = 4;
 /// A job's turn is its share of the hosts with room, up to this many tasks. Replicas take it whole,
 /// since counting where the others are costs more than placing them.
 const MAX_TURN: usize = 250;
+/// The most teams below their shares whose jobs are reviewed out of turn in one patrol.
+const SHORT_TEAMS: usize = 32;
 /// A host that is less safe than another by this share is as good.
 pub(super) const AS_SAFE: f32 = 0.25;
 
 impl Dispatcher {
-    /// `reviewed` jobs may also share busy CPU.
-    pub(super) fn place_waiting(&mut self, survey: &Survey, reviewed: Vec<JobId>) -> Vec<Change> {
-        let Self { rng, line, openings, mover, claims, learner, congested, .. } = self;
+    /// In a patrol, the `reviewed` jobs may also share busy CPU, and teams may take room back.
+    pub(super) fn place_waiting(
+        &mut self,
+        survey: &Survey,
+        reviewed: Option<Vec<JobId>>,
+    ) -> Vec<Change> {
+        let Self {
+            rng,
+            line,
+            openings,
+            mover,
+            reservations,
+            clearings,
+            learner,
+            congested,
+            called,
+            ..
+        } = self;
         let Survey { ledger, now, .. } = *survey;
-        claims.retain(|claim| claim.stands(survey));
+        let turn = now.since(std::mem::replace(called, now));
+        reservations.retain(|it| it.stands(survey));
         if ledger.waiting().is_empty() {
             openings.behind = false;
+            clearings.clear();
             return Vec::new();
         }
         openings.follow(ledger, now);
         let congested = *congested && ledger.counts().placed >= MAX_UNCONFIRMED;
-        let (mut round, most) =
-            (Round::new(*survey, rng, claims), most_placements(survey, congested));
+        let (mut round, most) = (
+            Round::new(*survey, rng, reservations, clearings),
+            most_placements(survey, congested, turn),
+        );
         openings.focus(ledger.counts().queued, most, congested);
         for job in mover.moving().filter_map(|id| ledger.job(id)) {
             place_moved(&mut round, job);
@@ -62,13 +88,12 @@ impl Dispatcher {
         for (job, host) in ledger.ways() {
             place_in_way(&mut round, job, host);
         }
-        let mut passed = None;
-        while let Some(place) = line.after(passed)
-            && !openings.hosts().is_empty()
+        place_reclaimed(&mut round, line);
+        while !openings.hosts().is_empty()
             && round.placed < most
             && round.looks < MAX_LOOKS
+            && let Some(place) = line.next()
         {
-            passed = Some(place);
             let Some(job) = ledger.job(place.job).filter(|job| round.left(job) > 0) else {
                 continue;
             };
@@ -78,6 +103,8 @@ impl Dispatcher {
             let turn = fair
                 .max(round.given(job))
                 .clamp(1, MAX_TURN)
+                .min(line.shares.longest_turn(place.team, job))
+                .max(openings.shortest_turn(line.len()))
                 .min(round.left(job))
                 .min(most - round.placed);
             let (looks, suited) = (round.looks, round.suited);
@@ -87,28 +114,57 @@ impl Dispatcher {
                 count => line.serve(job, count, now),
             }
         }
-        openings.behind = round.placed >= most;
-        // The search may have to stop short of some, and those must not be the same each time.
-        let mut reviewed: Vec<_> = reviewed.into_iter().filter_map(|id| ledger.job(id)).collect();
-        reviewed.shuffle(round.rng);
-        reviewed.sort_by_key(|job| Reverse(job.spec().priority));
-        for job in reviewed {
-            overfill(&mut round, line, job, most);
-        }
+        openings.behind = round.placed >= if round.looks < MAX_LOOKS { most } else { HURRY };
+        let evictions = reviewed.map(|jobs| review(&mut round, line, jobs, most));
         for (job, is_unused) in round.passed_over() {
             line.pass_over(job, is_unused, now);
         }
-        let changes = round.finish();
+        let mut changes = round.finish();
         for change in &changes {
-            if let Change::Dispatch { job, .. } = change {
+            if let Change::Batch(BatchChange::Dispatch { job, .. }) = change {
                 ledger.job(*job).inspect(|job| learner.watch(job, now));
             }
         }
+        changes.extend(evictions.into_iter().flatten());
         changes
     }
 }
 
-fn most_placements(survey: &Survey, congested: bool) -> usize {
+/// Lets jobs share or reserve busy hosts, and returns the evictions for teams that stay short.
+fn review(round: &mut Round, line: &mut Line, mut jobs: Vec<JobId>, most: usize) -> Vec<Change> {
+    let Survey { ledger, now, .. } = round.survey;
+    // The search may have to stop short of some, and those must not be the same each time.
+    let mut short = Vec::from_iter(line.shares.short(now));
+    short.shuffle(round.rng);
+    short.sort_by_key(|(.., has_nothing)| !has_nothing);
+    // Half of the turns go to any short team, in case no host suits those that have nothing.
+    short.get_mut(SHORT_TEAMS / 2..).unwrap_or_default().shuffle(round.rng);
+    let mut claims = Vec::new();
+    for (team, short_for, has_nothing) in short.into_iter().take(SHORT_TEAMS) {
+        for job in line.claimants(team) {
+            jobs.extend((!jobs.contains(&job)).then_some(job));
+            claims.extend(is_due(short_for, has_nothing).then_some((job, team, short_for)));
+        }
+    }
+    let mut jobs: Vec<_> = jobs.into_iter().filter_map(|id| ledger.job(id)).collect();
+    jobs.shuffle(round.rng);
+    jobs.sort_by_cached_key(|job| {
+        let team = line.shares.id(job.name().team());
+        (line.shares.rank(team), Reverse(job.spec().priority))
+    });
+    for job in jobs {
+        overfill(round, line, job, most);
+    }
+    // While the log is what holds tasks up, evictions would start none sooner.
+    claims.retain(|_| round.placed < most);
+    let mut reclaimer = Reclaimer::new(round, &mut line.shares);
+    for (job, team, waited) in claims {
+        ledger.job(job).inspect(|job| reclaimer.reclaim(job, team, waited));
+    }
+    reclaimer.evictions
+}
+
+fn most_placements(survey: &Survey, congested: bool, turn: Duration) -> usize {
     if congested {
         return MAX_PLACEMENTS_IN_CONGESTION;
     }
@@ -116,7 +172,12 @@ fn most_placements(survey: &Survey, congested: bool) -> usize {
     let admitting = newest.is_some_and(|job| {
         job.class().is_committed() && survey.since(job.declared) < ADMISSIONS_EXPECTED
     });
-    if admitting { MAX_PLACEMENTS_AMONG_ADMISSIONS } else { MAX_PLACEMENTS }
+    let due = (turn.as_secs_f32() * RATE_AMONG_ADMISSIONS) as usize;
+    if admitting {
+        due.clamp(MAX_PLACEMENTS_AMONG_ADMISSIONS, MAX_PLACEMENTS)
+    } else {
+        MAX_PLACEMENTS
+    }
 }
 
 /// A replica gets the room that its predecessor gave up. Until it fits, nothing else goes there.
@@ -191,6 +252,13 @@ fn place_in_room<'a>(
         let room = round.room(id);
         if !room.takes(&need) {
             full.extend((!room.has_idle(1.0)).then_some(id));
+            // The jobs behind it in the line wait until its part of the ration has come free.
+            if room.ration.is_some_and(|it| room.fits(&need) && it.crowds_out(&need))
+                && room.welcome(&need) >= 1.0 - AS_SAFE
+                && line.unserved(job.id, survey.now) >= RESERVE_AFTER
+            {
+                round.close(id);
+            }
             continue;
         }
         let welcome = room.welcome(&need);

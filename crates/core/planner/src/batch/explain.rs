@@ -1,8 +1,8 @@
 //! Says why a best-effort job's tasks are still queued, and what they are expected to do.
 
 use rand::{SeedableRng, rngs::SmallRng};
-use tailbound_ledger::{Host, Job};
-use tailbound_model::{Resource, counted};
+use tailbound_ledger::{BatchRun, Host, Job};
+use tailbound_model::{Resource, Resources, counted};
 
 use super::{
     dispatch::AS_SAFE,
@@ -13,14 +13,26 @@ use crate::{Survey, placement::eligible_hosts};
 impl<'a> Survey<'a> {
     /// Why the job's queued tasks have no host yet, with the closest host's numbers.
     pub fn explain_queue(&self, job: &'a Job) -> Option<String> {
-        let (queued, size) = (job.queued(), job.size());
+        let (queued, size) = (job.unplaced(), job.size());
         if queued == 0 {
-            return None;
+            let explain =
+                |run: &BatchRun| Some(format!("run {} {}", run.id, self.ledger.explain_wait(run)?));
+            return job.runs().iter().find_map(explain);
+        }
+        if let Some(most) = job.spec().max_running.filter(|_| job.startable() == 0) {
+            return Some(format!(
+                "{} queued, since `max_running` is {most}",
+                counted(queued, "task")
+            ));
         }
         let require = &job.spec().require;
         let hosts = eligible_hosts(self.ledger, require, &mut SmallRng::seed_from_u64(0));
         let (mut suitable, mut obstacle) = (Vec::new(), None);
-        for host in hosts.filter(|host| self.ledger.missing_label(host, job.spec()).is_none()) {
+        let has_labels = |host: &&Host| {
+            let missing = self.ledger.missing_label(host, job.spec());
+            missing.is_none_or(|label| label == tailbound_wire::SECRETS_WITHOUT_ROOT)
+        };
+        for host in hosts.filter(has_labels) {
             match self.suits(host, job).and_then(|()| self.port_room(host, job, None)) {
                 Ok(_) => suitable.push(host),
                 Err(miss) => obstacle = Some((host, miss)),
@@ -33,7 +45,7 @@ impl<'a> Survey<'a> {
             None if require.is_empty() => "the cluster has no hosts".into(),
             None => {
                 let labels: Vec<_> = require.iter().map(|(k, v)| format!("{k}={v}")).collect();
-                let how = match job.spec().template.secrets.is_empty() {
+                let how = match !job.spec().template.has_secrets() {
                     true => "",
                     false => " with `join-token --label`, as a job with secrets needs",
                 };
@@ -45,8 +57,22 @@ impl<'a> Survey<'a> {
         });
         let waited = self.since(job.queued_since).as_secs();
         Some(format!(
-            "{} of {size} each, queued for up to {waited} s: {cause}",
-            counted(queued, "task")
+            "{} of {size} each, queued for up to {waited} s: {cause}{}",
+            counted(queued, "task"),
+            self.explain_share(job).unwrap_or_default()
+        ))
+    }
+
+    /// A sentence on the job's team, if other teams wait too.
+    fn explain_share(&self, job: &Job) -> Option<String> {
+        let own = self.ledger.team_of(job);
+        let waiting = || self.ledger.teams().map(|(_, team)| team).filter(|team| team.queued > 0);
+        waiting().nth(1)?;
+        let weights: u64 = waiting().map(|team| u64::from(team.limits.weight.get())).sum();
+        let held: Resources = waiting().map(|team| team.meter.best_effort).sum();
+        Some(format!(
+            ". Its team holds {} with a weight of {}, and all waiting teams hold {held} with a weight of {weights}",
+            own.meter.best_effort, own.limits.weight
         ))
     }
 
@@ -84,10 +110,15 @@ impl<'a> Survey<'a> {
         let exposed =
             open.clone().filter(|room| room.welcome(&need) < safest * (1.0 - AS_SAFE)).count();
         let open = open.count();
+        let fitting = rooms.iter().filter(|room| room.fits(&need)).count();
         let turns = counted(self.ledger.waiting().len(), "waiting job");
         let groups = [
             (short, "short of memory".to_owned()),
-            (rooms.len() - short - open, "short of idle CPU, disk or link".to_owned()),
+            (rooms.len() - short - fitting, "short of idle CPU, disk or link".to_owned()),
+            (
+                fitting - open,
+                "with room, but with a service that is too near its target".to_owned(),
+            ),
             (exposed, "with room, but with a service that it may hurt".to_owned()),
             (open - exposed, format!("with room, shared in turn by {turns}")),
         ];

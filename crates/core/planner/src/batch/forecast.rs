@@ -54,6 +54,14 @@ pub(super) fn length(job: &Job) -> Duration {
     Duration::from_secs_f32(expected(job).seconds.unwrap_or(usual))
 }
 
+/// The seconds that a batch task of this `age` is expected to go on. One that has outlived its forecast,
+/// or has none, is taken to last as long again.
+pub(super) fn remaining(job: &Job, age: Duration) -> f32 {
+    let age = age.as_secs_f32();
+    let left = expected(job).seconds.map_or(age.max(USUAL_SECONDS), |usual| (usual - age).abs());
+    job.spec().timeout.map_or(left, |timeout| left.min(timeout.as_secs_f32() - age).max(0.0))
+}
+
 /// The share of a device that a task keeps busy, if it moves `rate` bytes a second on `cores`.
 pub(super) fn occupied(rate: f32, cores: f32) -> f32 {
     if rate >= BUSY_RATE { (1.0 - cores).max(2.0 * LEAST_OCCUPIED) } else { 0.0 }
@@ -214,7 +222,7 @@ impl<'a> Kin<'a> {
 /// The job's own footprint. A new one inherits its part of its relatives' harm: runs that are kept from
 /// their victims show none, and would otherwise push out the runs that did.
 pub(super) fn footprint(ledger: &Ledger, job: &Job) -> Footprint {
-    let words = Words::of(&job.spec().template);
+    let words = Words::of(job);
     ledger.programs().get(&words).copied().unwrap_or_else(|| {
         let kin = Kin::of(ledger, &words);
         let share = 1.0 / kin.relatives.len().max(Programs::MAX_ALIKE) as f32;
@@ -226,7 +234,7 @@ pub(super) fn footprint(ledger: &Ledger, job: &Job) -> Footprint {
 }
 
 fn foresee(ledger: &Ledger, job: &Job) -> Forecast {
-    let words = Words::of(&job.spec().template);
+    let words = Words::of(job);
     let own = ledger.programs().get(&words).copied().unwrap_or_default();
     let kin = Kin::of(ledger, &words);
     let weight: f32 = kin.relatives.iter().map(|it| it.weight).sum();

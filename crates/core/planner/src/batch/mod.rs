@@ -10,14 +10,19 @@ mod line;
 mod moves;
 mod openings;
 mod overfill;
+mod ration;
+mod reclaim;
+mod reserve;
 mod room;
 mod round;
+mod shares;
 mod spread;
+mod standby;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{SeedableRng, rngs::SmallRng};
-use tailbound_ledger::{Change, Draft, Ledger, Lesson};
+use tailbound_ledger::{BatchChange, Change, Draft, HostId, Ledger, Lesson};
 use tailbound_model::{JobId, Mono};
 
 use crate::silence::Silence;
@@ -27,7 +32,8 @@ use learn::Learner;
 use line::Line;
 use moves::Mover;
 use openings::Openings;
-use overfill::Claim;
+use reclaim::Clearing;
+use reserve::Reservation;
 
 /// The time between looks at every host.
 const PATROL_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,13 +44,17 @@ const REVIEWED: usize = 256;
 #[derive(Clone, Debug)]
 pub struct Dispatcher {
     rng: SmallRng,
+    called: Mono,
     patrolled: Mono,
     silence: Silence,
     learner: Learner,
     line: Line,
     openings: Openings,
+    standbys: standby::Standbys,
     mover: Mover,
-    claims: Vec<Claim>,
+    health: crate::health::HealthReview,
+    reservations: Vec<Reservation>,
+    clearings: BTreeMap<HostId, Clearing>,
     /// Whether hosts' reports are waiting for their turn in the log.
     congested: bool,
     /// The next review of waiting jobs starts with this one.
@@ -52,7 +62,9 @@ pub struct Dispatcher {
 }
 
 fn teach(draft: &mut Draft, lessons: Vec<Lesson>) {
-    lessons.into_iter().for_each(|lesson| drop(draft.push(Change::Teach(Box::new(lesson)))));
+    lessons
+        .into_iter()
+        .for_each(|lesson| drop(draft.push(Change::Batch(BatchChange::Teach(Box::new(lesson))))));
 }
 
 fn revise_forecasts(draft: &mut Draft, jobs: impl Iterator<Item = JobId>) {
@@ -66,13 +78,17 @@ impl Dispatcher {
     pub fn new(seed: u64, now: Mono) -> Self {
         Self {
             rng: SmallRng::seed_from_u64(seed),
+            called: now,
             patrolled: now,
             silence: Silence::new(now),
             learner: Learner::default(),
             line: Line::default(),
             openings: Openings::default(),
+            standbys: Default::default(),
             mover: Mover::new(now),
-            claims: Vec::new(),
+            health: Default::default(),
+            reservations: Vec::new(),
+            clearings: BTreeMap::new(),
             congested: false,
             next_job: JobId(0),
         }
@@ -92,9 +108,15 @@ impl Dispatcher {
             self.line.join(job, now);
         }
         let due = now.since(self.patrolled) >= PATROL_INTERVAL;
-        let reviewed = if due { self.patrol(draft, fleet, now) } else { Vec::new() };
+        let reviewed = due.then(|| self.patrol(draft, fleet, now));
         let survey = Survey { ledger: draft.ledger(), fleet, now };
         let changes = self.place_waiting(&survey, reviewed);
+        // Only standbys are planned on these, and none is granted while the dispatcher is behind.
+        match self.openings.behind {
+            true => changes.into_iter().for_each(|change| draft.push_last(change.into())),
+            false => changes.into_iter().for_each(|change| drop(draft.push(change))),
+        }
+        let changes = self.grant_standbys(&Survey { ledger: draft.ledger(), fleet, now });
         changes.into_iter().for_each(|change| drop(draft.push(change)));
     }
 
@@ -115,7 +137,10 @@ impl Dispatcher {
         revise_forecasts(draft, waiting.iter().chain(others).copied());
 
         let survey = Survey { ledger: draft.ledger(), fleet, now };
+        self.line.patrol(&survey);
         let mut changes = self.silence.patrol(&survey);
+        changes.extend(self.standbys.patrol(&survey));
+        changes.extend(self.health.review(&survey));
         changes.extend(self.mover.patrol(&survey, &mut self.rng));
         changes.into_iter().for_each(|change| drop(draft.push(change)));
         jobs.truncate(reviewed);

@@ -6,7 +6,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::rngs::SmallRng;
-use tailbound_ledger::{Afterwards, Change, Host, HostId, Job, Task};
+use tailbound_ledger::{
+    Afterwards, Change, Host, HostId, Job, JobChange, Reason, RolloutChange, Step, Task,
+};
 use tailbound_model::{JobId, Mono, Resource};
 use tailbound_wire::{BatchUse, Digest, Ground, Restraint, Throttle};
 
@@ -128,8 +130,7 @@ impl Mover {
             self.destroyed += slow.price(survey);
             self.moving
                 .insert(slow.job.id, now + slow.job.spec().template.stop_timeout + MOVE_LASTS);
-            let (task, afterwards) = (slow.task.reference(), Afterwards::Requeue(Some(to)));
-            changes.push(Change::StopTask { task, afterwards, reason });
+            changes.push(slow.move_to(to, reason));
         }
         changes
     }
@@ -169,7 +170,11 @@ impl Mover {
                 None => (used.cpu.cores() / (used.cpu + used.waiting_cpu).cores()) as f32,
             };
             let tasks = || host.tasks.values().filter(|task| task.job == job.id);
-            let Some(task) = tasks().next_back().filter(|_| speed < SLOW) else { continue };
+            let Some(task) =
+                tasks().next_back().filter(|it| speed < SLOW && (it.batch || job.is_current(it)))
+            else {
+                continue;
+            };
             let since = before.iter().find(|it| it.0 == job.id).map_or(survey.now, |it| it.1);
             all.push((job.id, since));
             let lasted = survey.now.since(since).min(survey.since(task.assigned));
@@ -180,6 +185,8 @@ impl Mover {
             };
             if lasted >= least * 2_u32.pow(task.moves.min(9).into())
                 && !tasks().any(|it| it.is_stopping())
+                // The host will be less crowded once that replica has gone.
+                && !host.tasks.values().any(|it| it.leaving && !it.class.is_committed())
             {
                 due.push(Slow { task, job, speed, lasted, victim });
             }
@@ -207,6 +214,21 @@ fn hold(host: &Host, job: &Job, used: &BatchUse) -> Option<Hold> {
 }
 
 impl<'a> Slow<'a> {
+    /// A replica that may run twice serves on until its successor is proven.
+    fn move_to(&self, to: HostId, reason: String) -> Change {
+        let Self { task, job, .. } = *self;
+        if task.batch || job.spec().stops_first() {
+            let afterwards = Afterwards::Requeue(Some(to));
+            return Change::Job(JobChange::StopTask { task: task.reference(), afterwards, reason });
+        }
+        let step = Step::Move(to, reason);
+        Change::Rollout(RolloutChange::Advance {
+            old: task.outgoing(),
+            reason: Reason::Moved,
+            step,
+        })
+    }
+
     /// The seconds of work at full speed that it would lose.
     fn done(&self, survey: &Survey) -> f32 {
         let (age, slow) =
@@ -281,12 +303,14 @@ fn recall_unstarted<'a>(survey: &'a Survey, host: &'a Host) -> impl Iterator<Ite
             && !task.is_stopping()
             && survey.since(task.assigned) >= MAX_UNSTARTED
     });
-    stuck.map(|task| Change::StopTask {
-        task: task.reference(),
-        afterwards: Afterwards::Requeue(None),
-        reason: format!(
-            "it has not started in {} s, and committed tasks use nearly all of its host's CPU",
-            survey.since(task.assigned).as_secs()
-        ),
+    stuck.map(|task| {
+        Change::Job(JobChange::StopTask {
+            task: task.reference(),
+            afterwards: Afterwards::Requeue(None),
+            reason: format!(
+                "it has not started in {} s, and committed tasks use nearly all of its host's CPU",
+                survey.since(task.assigned).as_secs()
+            ),
+        })
     })
 }

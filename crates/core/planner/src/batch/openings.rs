@@ -32,7 +32,7 @@ pub(super) struct Openings {
     /// The positions that are searched first, if any, and how many tasks each of those hosts should get.
     focus: Range<usize>,
     depth: usize,
-    /// Whether the last call placed all that it might.
+    /// Whether the last call placed all that it might, or had time to.
     pub(super) behind: bool,
 }
 
@@ -70,6 +70,12 @@ impl Openings {
         }
         let first = if self.focus.end < all { self.focus.end } else { 0 };
         (self.focus, self.depth) = (first..first + most.div_ceil(depth), depth);
+    }
+
+    /// The fewest tasks that are worth a search, for one of this many `jobs`. While hosts take turns
+    /// there is room for all, and single tasks would only make more searches and entries.
+    pub(super) fn shortest_turn(&self, jobs: usize) -> usize {
+        (self.hosts.len() * self.depth / jobs).clamp(1, self.depth)
     }
 
     /// The hosts that are wanted for `tasks`.

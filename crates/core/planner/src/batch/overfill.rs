@@ -1,15 +1,15 @@
-//! What a waiting job may do when no idle room is going to come: share busy CPU, or gather memory.
+//! What a waiting job may do when no idle room is going to come: share busy CPU, or reserve a host.
 
 use std::time::Duration;
 
 use tailbound_ledger::{Host, HostId, Job, RESOURCES, Task};
-use tailbound_model::{JobId, Memory, Mono};
 
 use super::{
-    dispatch::{SAMPLE, least_welcome},
+    dispatch::{AS_SAFE, SAMPLE, least_welcome},
     forecast::expected,
     harm::proof,
     line::Line,
+    reserve::reserve,
     room::{Need, Room},
     round::Round,
 };
@@ -33,40 +33,20 @@ const BRIEF: f32 = 1.25;
 const BRIEF_SECONDS: f32 = 3.0;
 /// Tasks that wait for a device join a full host while all there still get this share of the CPU that they want.
 const LEAST_SHARE: f32 = 0.75;
-/// A job that is short of memory this long keeps others of its priority from one host.
-const CLAIM_AFTER: Duration = Duration::from_secs(30);
-/// A claim is made anew at each review of its job, and lapses after this long without one.
-const CLAIM_LASTS: Duration = Duration::from_secs(30);
-/// One host in this many may be claimed at a time.
-const CLAIMED_DIVISOR: usize = 16;
 /// The most hosts that are looked at for one job, and for all.
 const LOOKS: (usize, usize) = (2000, 40_000);
 
-/// Keeps a host's memory for one job as it comes free. Otherwise smaller tasks would always take it.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Claim {
-    pub job: JobId,
-    host: HostId,
-    priority: i32,
-    made: Mono,
-}
-
-impl Claim {
-    pub(super) fn bars(&self, host: HostId, job: &Job) -> bool {
-        host == self.host && job.id != self.job && job.spec().priority <= self.priority
-    }
-
-    pub(super) fn stands(&self, survey: &Survey) -> bool {
-        survey.ledger.waiting().contains(&self.job) && survey.now.since(self.made) < CLAIM_LASTS
-    }
-}
-
-fn best_effort<'a>(
+pub(super) fn best_effort<'a>(
     survey: &Survey<'a>,
     host: &'a Host,
 ) -> impl Iterator<Item = (&'a Task, &'a Job)> {
     let tasks = host.tasks.values().filter(|task| !task.class.is_committed());
     tasks.filter_map(|task| Some((&**task, survey.ledger.job(task.job)?)))
+}
+
+/// Whether `job` goes before `other`. Priority counts only within a team.
+pub(super) fn outranks(job: &Job, other: &Job) -> bool {
+    job.spec().priority > other.spec().priority && job.name().team() == other.name().team()
 }
 
 /// How many times a second a task like this one ends.
@@ -79,9 +59,9 @@ fn end_rate(survey: &Survey, task: &Task, job: &Job) -> f32 {
     }
 }
 
-/// Gives the job a share of busy hosts, or a claim on one, if it has no better prospect.
+/// Gives the job a share of busy hosts, or a reservation of one, if it has no better prospect.
 pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job, most: usize) {
-    let (survey, need, priority) = (round.survey, Need::of(job), job.spec().priority);
+    let (survey, need) = (round.survey, Need::of(job));
     let count = round.left(job).min(most.saturating_sub(round.placed));
     if count == 0 || round.looks >= LOOKS.1 {
         return;
@@ -97,23 +77,84 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
     let most_welcome = least_welcome(round, job, &need, Duration::ZERO);
     let safest: Vec<_> =
         safe.iter().copied().filter(|it| round.room(*it).welcome(&need) >= most_welcome).collect();
+    // Sharing slows the tasks that are there, so beyond its share a team may do that only to itself.
+    let (team, own) = (job.name().team(), line.shares.id(job.name().team()));
+    let owed = line.shares.owed(own, job);
+    let shareable = |hosts: &[HostId]| {
+        let is_own = |id: &&HostId| {
+            best_effort(&survey, survey.ledger.host(**id)).all(|(_, it)| it.name().team() == team)
+        };
+        Vec::from_iter(hosts.iter().filter(|id| owed > 0 || is_own(id)).copied())
+    };
+    let (hosts, most) =
+        ([&safe, &safest].map(|it| shareable(it)), if owed > 0 { owed } else { count });
+    // Room that other teams' tasks may free is no prospect for a team that has had none.
+    let position = line.shares.position(own, 0.0);
+    let has_nothing =
+        line.shares.is_contested() && position.fill == 0.0 && position.handicap <= 1.0;
+    let is_stuck =
+        waited >= SHARE_AFTER && (ends * SOON < 1.0 || has_nothing || !job.spec().shape.is_batch());
+    let need = Need { ample_ration: ample_ration(round, (job, &need), &safe, is_stuck), ..need };
+    let mut placed = share(round, (job, need), (&hosts[0], &hosts[1]), count.min(most), is_stuck);
+    // A task too small to be worth a search of its own goes into the crumbs of hosts that count as full.
+    placed += round.place(job, &need, (&safest, count - placed), |room: &Room| room.takes(&need));
+    if placed > 0 {
+        line.serve(job, placed, survey.now);
+    } else {
+        reserve(round, job, safe, waited, owed > 0);
+    }
+}
+
+/// A task waits for room within the rations only if some is going to come. Otherwise it goes beyond them
+/// on the most tolerant of the `hosts` that it may get, whose own throttles then decide how fast it runs.
+fn ample_ration(
+    round: &mut Round,
+    (job, need): (&Job, &Need),
+    hosts: &[HostId],
+    is_stuck: bool,
+) -> f32 {
+    let (survey, unrationed) = (round.survey, Need { ample_ration: 0.0, ..*need });
+    // Only a job's first task may crowd a host, and replicas never end to make room for each other.
+    let crowding = if job.spec().shape.is_batch() || job.live.is_empty() { STARVED } else { EVEN };
+    let rooms = hosts.iter().map(|id| *round.room(*id)).filter(|room| {
+        room.fits(need)
+            || room.shares(&unrationed, crowding)
+            || best_effort(&survey, room.host).any(|(task, job)| end_rate(&survey, task, job) > 0.0)
+    });
+    let rooms = Vec::from_iter(rooms);
+    if !is_stuck && rooms.iter().any(|room| room.ration.is_none_or(|it| it.would_take_alone(need)))
+    {
+        return need.ample_ration;
+    }
+    let limits = rooms.iter().map(|room| room.ration.map_or(1.0, |it| it.limit.min(1.0)));
+    (1.0 - AS_SAFE) * limits.fold(0.0, f32::max)
+}
+
+/// Places up to `count` of the job's tasks on busy CPU, and returns how many.
+fn share<'a>(
+    round: &mut Round<'a>,
+    (job, need): (&'a Job, Need),
+    (safe, safest): (&[HostId], &[HostId]),
+    count: usize,
+    is_stuck: bool,
+) -> usize {
+    let survey = round.survey;
     // Less urgent work is not killed, but it shares its CPU at once.
-    let mut placed = round.place(job, &need, (&safe, count), |room| {
-        let lower = best_effort(&survey, room.host).filter(|it| it.1.spec().priority < priority);
+    let mut placed = round.place(job, &need, (safe, count), |room| {
+        let lower = best_effort(&survey, room.host).filter(|it| outranks(job, it.1));
         let yielding = lower
             .map(|(task, _)| task.size.cpu.cores() / room.host.hello.capacity.cpu.cores())
             .sum::<f64>();
         yielding > 0.0 && room.shares(&need, EVEN + yielding as f32)
     });
-    if waited >= SHARE_AFTER && (ends * SOON < 1.0 || !job.spec().shape.is_batch()) {
-        placed += round.place(job, &need, (&safe, count - placed), |room| room.shares(&need, EVEN));
+    if is_stuck {
+        placed += round.place(job, &need, (safe, count - placed), |room| room.shares(&need, EVEN));
         if job.live.is_empty() && round.given(job) == 0 {
-            placed += round.place(job, &need, (&safe, 1), |room| room.shares(&need, STARVED));
+            placed += round.place(job, &need, (safe, 1), |room| room.shares(&need, STARVED));
         }
     }
     if need.forecast.seconds.is_some_and(|seconds| seconds < BRIEF_SECONDS) {
-        placed +=
-            round.place(job, &need, (&safe, count - placed), |room| room.shares(&need, BRIEF));
+        placed += round.place(job, &need, (safe, count - placed), |room| room.shares(&need, BRIEF));
     }
     // A task that mostly waits for a device takes little from the others, and few hosts may suit it.
     if RESOURCES
@@ -125,38 +166,7 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
                 && room.share(&need, 1.0) >= LEAST_SHARE
                 && room.shares(&need, STARVED)
         };
-        placed += round.place(job, &need, (&safest, count - placed), fits);
+        placed += round.place(job, &need, (safest, count - placed), fits);
     }
-    // A task too small to be worth a search of its own goes into the crumbs of hosts that count as full.
-    placed += round.place(job, &need, (&safest, count - placed), |room: &Room| room.takes(&need));
-    if placed > 0 {
-        line.serve(job, placed, survey.now);
-    } else {
-        claim(round, job, &safe, waited);
-    }
-}
-
-/// Claims the host that is nearest to having the job's memory, among those whose tasks will free it.
-fn claim(round: &mut Round, job: &Job, hosts: &[HostId], waited: Duration) {
-    let (survey, memory, priority) = (round.survey, job.size().memory, job.spec().priority);
-    let hosts = || hosts.iter().map(|id| survey.ledger.host(*id));
-    let most = (survey.ledger.host_slots() as usize).div_ceil(CLAIMED_DIVISOR).min(SAMPLE);
-    round.claims.retain(|claim| claim.job != job.id);
-    if round.claims.iter().filter(|claim| claim.priority >= priority).count() >= most
-        || hosts().any(|host| memory <= host.spare_memory())
-    {
-        return;
-    }
-    let gathers = |host: &&Host| {
-        let leaving = best_effort(&survey, host).filter(|(task, owner)| {
-            task.batch && owner.spec().priority < priority
-                || waited >= CLAIM_AFTER && end_rate(&survey, task, owner) > 0.0
-        });
-        memory <= host.spare_memory() + leaving.map(|(task, _)| task.size.memory).sum::<Memory>()
-            && !round.claims.iter().any(|claim| claim.bars(host.id, job))
-    };
-    if let Some(host) = hosts().filter(gathers).max_by_key(|host| (host.spare_memory(), host.id)) {
-        round.claims.retain(|claim| claim.host != host.id);
-        round.claims.push(Claim { job: job.id, host: host.id, priority, made: survey.now });
-    }
+    placed
 }

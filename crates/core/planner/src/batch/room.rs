@@ -12,6 +12,7 @@ use tailbound_wire::{BatchUse, Throttle};
 use super::{
     forecast::{LEAST_OCCUPIED, expected, occupied},
     harm::{proof, restraint, risk},
+    ration::Ration,
 };
 use crate::{Survey, measured::HostView};
 
@@ -20,7 +21,7 @@ const RAMP_UP: Duration = Duration::from_secs(3);
 /// Until then it counts at no less than this share of its declared `cpu`, in case it starts slowly.
 const UNPROVEN_SHARE: f32 = 0.25;
 /// The seconds from the end of one task to the start of the next. Brief tasks overlap to fill them.
-const TURNAROUND: f32 = 0.2;
+pub(super) const TURNAROUND: f32 = 0.2;
 /// A task fits if this share of the CPU that it wants is idle.
 const MIN_IDLE_SHARE: f32 = 0.25;
 /// Tasks that wait for a device may ask for it this many times over, since one rarely fills it.
@@ -32,8 +33,6 @@ pub(super) const SATURATED: f64 = 0.9;
 /// On a virtual machine, heavy disk work can stall the network outside the guest, where no measurement
 /// of the host shows it. So this much harm to any promise is assumed, and never unlearned.
 const UNSEEN_HARM: f32 = 0.8;
-/// A host whose services lose windows throttles its tasks about as often, and the floor leaves them half.
-const MAX_TROUBLE: f32 = 0.5;
 /// What an idle host is worth beside a full one that runs a task as fast. Services do better on it.
 const IDLE_WORTH: f32 = 0.2;
 /// Under a millicore.
@@ -74,10 +73,13 @@ impl PerTask {
 /// What one task takes of a host: cores, and shares of its devices.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Need {
+    pub job: JobId,
     pub forecast: Forecast,
     pub cores: f32,
-    declared: f32,
+    pub declared: f32,
     pub memory: Memory,
+    /// A ration of this much or more does not limit it.
+    pub ample_ration: f32,
 }
 
 impl Need {
@@ -86,7 +88,14 @@ impl Need {
         let (forecast, declared) = (expected(job), cores(job.size().cpu));
         let running = forecast.seconds.map_or(1.0, |it| (1.0 - TURNAROUND / it).max(0.5));
         let cores = (forecast.cores * running).max(UNPROVEN_SHARE * declared);
-        Self { forecast, cores, declared, memory: job.size().memory }
+        Self {
+            job: job.id,
+            forecast,
+            cores,
+            declared,
+            memory: job.size().memory,
+            ample_ration: f32::INFINITY,
+        }
     }
 }
 
@@ -112,8 +121,8 @@ pub(super) struct Room<'a> {
     pub(super) exposure: PerResource<f32>,
     /// Whether heavy disk work may stall committed work here unseen.
     stalls: bool,
-    /// The share of the last minute's windows that its worst service lost, up to a limit.
-    trouble: f32,
+    /// Absent if its services bear any batch work.
+    pub(super) ration: Option<Ration<'a>>,
     floored: bool,
     /// Whether all best-effort work together was lately held to fewer cores.
     capped: bool,
@@ -139,7 +148,7 @@ impl<'a> Room<'a> {
             memory: host.spare_memory(),
             exposure: survey.exposure_of(host),
             stalls: host.hello.virtio && host.tasks.values().any(|task| task.class.is_committed()),
-            trouble: 0.0,
+            ration: Ration::at(survey, host),
             floored: false,
             capped: false,
             undisturbed: 1.0,
@@ -156,8 +165,6 @@ impl<'a> Room<'a> {
         let digest = &view.digest;
         (self.committed, self.wanted) = (cores(digest.committed_cpu), 0.0);
         (self.foreign, self.floored) = (view.foreign_cores, digest.throttle == Throttle::Floor);
-        let bad_shares = digest.residents.iter().map(|it| it.budget.bad_share);
-        self.trouble = bad_shares.fold(0.0, f32::max).min(MAX_TROUBLE);
         let covered = |task: &Task| {
             task.assigned_index <= digest.reflects.index && survey.since(task.assigned) >= RAMP_UP
         };
@@ -211,6 +218,16 @@ impl<'a> Room<'a> {
         self.add(need, 1.0);
         self.declared += need.declared;
         self.memory -= need.memory;
+        self.ration.iter_mut().for_each(|ration| ration.charge(need));
+    }
+
+    /// Takes a task off, as if it had ended.
+    pub(super) fn release(&mut self, need: &Need) {
+        // One that is measured to use little does not count at a part of its declared `cpu`.
+        self.add(&Need { cores: need.forecast.cores.min(self.wanted), ..*need }, -1.0);
+        self.declared -= need.declared;
+        self.memory += need.memory;
+        self.ration.iter_mut().for_each(|ration| ration.release(need));
     }
 
     /// The cores that best-effort work can share.
@@ -241,7 +258,16 @@ impl<'a> Room<'a> {
 
     /// Whether it has room for one more task.
     pub(super) fn takes(&self, need: &Need) -> bool {
+        self.fits(need) && self.has_ration(need)
+    }
+
+    /// The same, if its services' slack did not matter.
+    pub(super) fn fits(&self, need: &Need) -> bool {
         need.memory <= self.memory && self.has_idle(need.cores) && self.has_devices(need)
+    }
+
+    fn has_ration(&self, need: &Need) -> bool {
+        self.ration.is_none_or(|ration| ration.takes(need))
     }
 
     /// Whether the devices that a task waits for can serve another.
@@ -255,6 +281,7 @@ impl<'a> Room<'a> {
     /// Whether one more task may share busy CPU, while all declare at most `times` its cores.
     pub(super) fn shares(&self, need: &Need, times: f32) -> bool {
         need.memory <= self.memory
+            && self.has_ration(need)
             && self.committed <= HOT * self.capacity
             && self.declared + need.declared.min(self.capacity) <= times * self.capacity + ROUNDING
     }
@@ -264,14 +291,13 @@ impl<'a> Room<'a> {
         1.0 - risk(&need.forecast, &self.exposure)
     }
 
-    /// How far a task is welcome: its safety, less where services are in trouble, and less for heavy disk
-    /// work beside any promise on a virtual machine.
+    /// How far a task is welcome: its safety, less for heavy disk work beside any promise on a virtual machine.
     pub(super) fn welcome(&self, need: &Need) -> f32 {
         let Forecast { occupies, presses, .. } = need.forecast;
         let heavy =
             (occupies[Resource::Disk] / LEAST_OCCUPIED).min(1.0) * proof(presses[Resource::Disk]);
         let unseen = if self.stalls { UNSEEN_HARM * heavy } else { 0.0 };
-        self.safety(need) * (1.0 - self.trouble) * (1.0 - unseen)
+        self.safety(need) * (1.0 - unseen)
     }
 
     /// The CPU that best-effort tasks can have, over what they want with `more` like this one.
@@ -300,14 +326,16 @@ impl<'a> Room<'a> {
 
     /// The numbers behind [`Room::takes`].
     pub(super) fn describe(&self) -> String {
+        let ration = self.ration.map(|ration| format!("; {}", ration.describe()));
         format!(
-            "{} has {:.2} of {} cores idle, {} declared by best-effort tasks, and {} of memory to spare{}",
+            "{} has {:.2} of {} cores idle, {} declared by best-effort tasks, and {} of memory to spare{}{}",
             self.host.name(),
             self.idle().max(0.0),
             self.capacity,
             self.declared,
             self.memory,
-            if self.floored { ", and is throttling best-effort work" } else { "" }
+            if self.floored { ", and is throttling best-effort work" } else { "" },
+            ration.unwrap_or_default()
         )
     }
 }

@@ -6,11 +6,12 @@ use std::{
 };
 
 use rand::{RngExt, rngs::SmallRng};
-use tailbound_ledger::{Change, Host, HostId, Job};
-use tailbound_model::JobId;
+use tailbound_ledger::{BatchChange, Change, Host, HostId, Job, StandIns};
+use tailbound_model::{JobId, Shape};
 
 use super::{
-    overfill::Claim,
+    reclaim::Clearing,
+    reserve::Reservation,
     room::{Need, Room},
     spread::Spread,
 };
@@ -31,7 +32,8 @@ pub(super) struct Candidate {
 pub(super) struct Round<'a> {
     pub survey: Survey<'a>,
     pub rng: &'a mut SmallRng,
-    pub claims: &'a mut Vec<Claim>,
+    pub reservations: &'a mut Vec<Reservation>,
+    pub clearings: &'a mut BTreeMap<HostId, Clearing>,
     /// Hosts looked at, those of them that suited the job, and tasks placed.
     pub looks: usize,
     pub suited: usize,
@@ -53,12 +55,14 @@ impl<'a> Round<'a> {
     pub(super) fn new(
         survey: Survey<'a>,
         rng: &'a mut SmallRng,
-        claims: &'a mut Vec<Claim>,
+        reservations: &'a mut Vec<Reservation>,
+        clearings: &'a mut BTreeMap<HostId, Clearing>,
     ) -> Self {
         Self {
             survey,
             rng,
-            claims,
+            reservations,
+            clearings,
             looks: 0,
             suited: 0,
             placed: 0,
@@ -72,7 +76,10 @@ impl<'a> Round<'a> {
     }
 
     pub(super) fn finish(self) -> Vec<Change> {
-        self.hosts.into_iter().map(|(job, hosts)| Change::Dispatch { job, hosts }).collect()
+        self.hosts
+            .into_iter()
+            .map(|(job, hosts)| Change::Batch(BatchChange::Dispatch { job, hosts }))
+            .collect()
     }
 
     pub(super) fn room(&mut self, host: HostId) -> &mut Room<'a> {
@@ -82,6 +89,13 @@ impl<'a> Round<'a> {
 
     pub(super) fn close(&mut self, host: HostId) {
         self.closed.insert(host);
+    }
+
+    /// Whether room that comes free on the host is kept for some job.
+    pub(super) fn is_kept(&self, host: HostId) -> bool {
+        self.closed.contains(&host)
+            || self.clearings.contains_key(&host)
+            || self.reservations.iter().any(|it| it.host == host)
     }
 
     pub(super) fn pass_over(&mut self, job: &Job, host: HostId) {
@@ -104,38 +118,56 @@ impl<'a> Round<'a> {
 
     /// How many it has not.
     pub(super) fn left(&self, job: &Job) -> usize {
-        job.queued() as usize - self.given(job)
+        (job.startable() as usize).saturating_sub(self.given(job))
     }
 
     /// Whether the job could run on the host, if that had room.
     pub(super) fn suits(&mut self, host: &Host, job: &'a Job) -> bool {
         self.looks += 1;
-        let suits = self
-            .survey
-            .suits(host, job)
-            .and_then(|()| self.survey.port_room(host, job, None))
-            .is_ok()
+        // A replica that went there would at once be due a stand-in of its own.
+        let is_overdue = host.missed.is_some_and(|it| it.stand_ins == StandIns::All)
+            && matches!(job.spec().shape, Shape::Service { .. });
+        let suits = !is_overdue
+            && self
+                .survey
+                .suits(host, job)
+                .and_then(|()| self.survey.port_room(host, job, None))
+                .is_ok()
             && job.size().memory <= host.free().memory;
         self.suited += usize::from(suits);
         suits
     }
 
     /// Gives the job's next task to the host, unless its fixed ports may have just been given away, or
-    /// the host's memory is being gathered for another job.
+    /// the host's room is kept for another job.
     pub(super) fn give(&mut self, host: HostId, job: &Job, need: &Need) -> bool {
         let fixed = fixed_ports(&job.spec().template.ports).next().is_some();
         if self.closed.contains(&host)
-            || self.claims.iter().any(|claim| claim.bars(host, job))
+            || self.is_cleared_for_another(host, job)
+            || !self.passes_reservation(host, job)
             || fixed && !self.ports_given.insert(host)
         {
             return false;
         }
-        self.claims.retain(|claim| claim.job != job.id);
+        self.reservations.retain(|it| it.job != job.id);
         self.room(host).charge(need);
         self.spreads.entry(job.id).and_modify(|spread| spread.add(host));
         self.hosts.entry(job.id).or_default().push(host);
         self.placed += 1;
         true
+    }
+
+    pub(super) fn is_cleared_for_another(&self, host: HostId, job: &Job) -> bool {
+        self.clearings.get(&host).is_some_and(|it| it.tasks > 0 && it.job != job.id)
+    }
+
+    fn passes_reservation(&mut self, host: HostId, job: &Job) -> bool {
+        let is_cleared = self.clearings.get(&host).is_some_and(|it| it.tasks > 0);
+        let found = self.reservations.iter().position(|it| it.host == host).filter(|_| !is_cleared);
+        found.is_none_or(|position| {
+            let room = *self.room(host);
+            self.reservations[position].lets_in(&self.survey, job, &room)
+        })
     }
 
     fn candidate(&mut self, host: HostId, job: &Job, need: &Need) -> Candidate {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tailbound_ledger::{Host, HostId, Job, Ledger, Standing, Task};
+use tailbound_ledger::{Host, HostId, Job, Ledger, Release, Standing, Task};
 use tailbound_model::{JobSpec, Millicores, Promise, Resources};
 
 use super::Model;
@@ -94,10 +94,17 @@ impl Losses {
     }
 }
 
+impl<'a> Model<'a> {
+    /// The model of `release`, if anything is known of it.
+    pub(crate) fn of(release: &'a Release) -> Option<Self> {
+        Some(Self::new(release.profile.as_ref()?, release.spec.template.promise.as_ref()?))
+    }
+}
+
 impl<'a> Survey<'a> {
     /// The model of the job's present version, if anything is known of it.
     pub(crate) fn model(&self, job: &'a Job) -> Option<Model<'a>> {
-        Some(Model::new(job.current.profile.as_ref()?, job.spec().template.promise.as_ref()?))
+        Model::of(&job.current)
     }
 
     /// The work that one of the host's threads does while `busy` of them run, as a share of a core's.
@@ -116,7 +123,7 @@ impl<'a> Survey<'a> {
     pub(crate) fn promised_use(&self, task: &Task) -> Option<f32> {
         let job = self.ledger.job(task.job)?;
         // An outgoing replica goes by its own version, if that is still known.
-        let mut releases = std::iter::once(&job.current).chain(&job.stable);
+        let mut releases = std::iter::once(&job.current).chain(job.stable());
         let release = releases.find(|release| release.revision == task.revision)?;
         let promise = release.spec.template.promise.as_ref()?;
         let model = Model::new(release.profile.as_ref()?, promise);

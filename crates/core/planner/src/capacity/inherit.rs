@@ -36,11 +36,13 @@ impl Start {
 pub(crate) fn is_same_program(ours: &Template, theirs: &Template) -> bool {
     (&theirs.command, &theirs.image) == (&ours.command, &ours.image)
         && (&theirs.env, &theirs.secrets) == (&ours.env, &ours.secrets)
+        && (&theirs.files, &theirs.fetch) == (&ours.files, &ours.fetch)
 }
 
-/// The measured jobs that run the same program, oldest first.
-pub(crate) fn twins<'a>(survey: &Survey<'a>, ours: &Template) -> impl Iterator<Item = &'a Job> {
-    let same_command = survey.ledger.profiled(&ours.command).take(MAX_TWINS);
+/// The measured jobs of the same team that run the same program, oldest first.
+pub(crate) fn twins<'a>(survey: &Survey<'a>, spec: &JobSpec) -> impl Iterator<Item = &'a Job> {
+    let (ours, is_own) = (&spec.template, |twin: &&Job| twin.name().team() == spec.name.team());
+    let same_command = survey.ledger.profiled(&ours.command).filter(is_own).take(MAX_TWINS);
     same_command.filter(|twin| is_same_program(ours, &twin.spec().template))
 }
 
@@ -128,14 +130,17 @@ impl<'a> Survey<'a> {
         // Stopping a job changes nothing about its program, but a new test knows better.
         let before = before.filter(|job| !job.stopped || spec.load_test.is_none());
         let running = before.filter(|job| !job.stopped);
-        let releases =
-            || before.into_iter().flat_map(|job| [&job.current].into_iter().chain(&job.stable));
+        let good = before.and_then(|job| match cause {
+            Cause::Rollback => job.good_version_of(spec),
+            Cause::Submit | Cause::Scale | Cause::Restart => job.stable(),
+        });
+        let releases = || before.map(|job| &job.current).into_iter().chain(good);
         let is_ours = |release: &&Release| is_same_program(&spec.template, &release.spec.template);
         let own = releases().filter(is_ours).find_map(|release| retargeted(release, promise));
         let same_guess = running.filter(|job| job.spec().cpu == spec.cpu);
         let earlier = || Some(as_guess(retargeted(&same_guess?.current, promise)?));
 
-        let kept = running.filter(|_| keeps);
+        let kept = running.filter(|_| keeps && cause != Cause::Scale);
         let least = kept.map_or(0, |job| self.replicas_kept(job, spec, own.as_ref()));
         let declared = Start { replicas: declared.replicas.max(least), ..declared };
 
@@ -143,8 +148,7 @@ impl<'a> Survey<'a> {
         let mut start = match (own, twin) {
             // Going back is never refused, and what the version left behind has shown is not held against it.
             _ if cause == Cause::Rollback => {
-                let stable = running.and_then(|job| job.stable.as_ref());
-                Start { profile: stable.and_then(|stable| stable.profile.clone()), ..declared }
+                Start { profile: good.and_then(|good| good.profile.clone()), ..declared }
             }
             (Some(mut profile), _) => {
                 if cause == Cause::Restart || running.is_none() {
@@ -159,10 +163,18 @@ impl<'a> Survey<'a> {
                 None => declared,
             },
         };
+        if cause == Cause::Scale && start.replicas > spec.shape.count() {
+            let (needed, asked) = (start.replicas, spec.shape.count());
+            return Err(Refusal::Impossible(format!(
+                "promise: it has been measured to take {needed} replicas; to run {asked}, promise a lower rate"
+            )));
+        }
         // What was settled for the same figures stands, so that a deploy resizes nothing.
         let rate = |spec: &JobSpec| spec.template.promise.as_ref().map(|promise| promise.rate);
         let figures = (spec.cpu, &spec.shape, rate(spec));
-        let mut alike = releases().filter(|it| running.is_some() || is_ours(it));
+        let is_overruled = |it: &Release| cause == Cause::Scale && it.replicas > spec.shape.count();
+        let mut alike =
+            releases().filter(|it| (running.is_some() || is_ours(it)) && !is_overruled(it));
         if let Some(same) =
             alike.find(|it| (it.spec.cpu, &it.spec.shape, rate(&it.spec)) == figures)
         {
@@ -177,8 +189,24 @@ impl<'a> Survey<'a> {
         Ok(start)
     }
 
+    /// Refuses a scale to the count in `spec` if the job would have to grow again at once.
+    pub(crate) fn check_count(&self, job: &'a Job, spec: &JobSpec) -> Result<(), Refusal> {
+        let (Shape::Service { replicas, max_replicas }, Some(promise), Some(model)) =
+            (&spec.shape, &spec.template.promise, self.model(job))
+        else {
+            return Ok(());
+        };
+        let survivors = self.survivors(spec, *replicas);
+        let is_too_few = even_rate(promise, survivors) >= model.rate(f32::INFINITY).high;
+        if is_too_few && *replicas < job.current.replicas.min(*max_replicas) {
+            let reason = self.out_of_reach([spec, job.spec()], model, survivors, f32::INFINITY);
+            return Err(Refusal::Impossible(format!("promise: {reason}")));
+        }
+        Ok(())
+    }
+
     /// How many of the replicas that were added to `job` a version with `spec` keeps: enough that none
-    /// gets more traffic. An owner who names a new count gets it, unless its `profile` rules that out.
+    /// gets more traffic. An owner who lowers the count gets it, unless its `profile` rules that out.
     fn replicas_kept(&self, job: &Job, spec: &JobSpec, profile: Option<&Profile>) -> u32 {
         let (now, promises) =
             (job.current.replicas, [job.spec(), spec].map(|it| &it.template.promise));
@@ -194,7 +222,7 @@ impl<'a> Survey<'a> {
             let duty = even_rate(asked, self.survivors(spec, *replicas));
             duty < Model::new(profile, asked).rate(f32::INFINITY).high
         };
-        if *replicas != job.spec().shape.count() && profile.is_some_and(is_enough) {
+        if *replicas < job.spec().shape.count() && profile.is_some_and(is_enough) {
             return 0;
         }
         let each = even_rate(held, self.survivors(job.spec(), now));
@@ -206,7 +234,7 @@ impl<'a> Survey<'a> {
     /// The job from which `spec` can learn what its requests cost.
     pub(crate) fn lesson(&self, spec: &JobSpec) -> Option<&'a Job> {
         let is_warm = |point: &Point| point.cores > 0.0 && point.cold <= 1.0;
-        twins(self, &spec.template)
+        twins(self, spec)
             .filter(|twin| twin.name() != &spec.name)
             .find(|twin| self.model(twin).is_some_and(|model| model.points().iter().any(is_warm)))
     }

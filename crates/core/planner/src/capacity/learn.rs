@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tailbound_ledger::{Change, Host, Job, Steady};
+use tailbound_ledger::{Change, Host, Job, JobChange, Steady};
 use tailbound_model::{Origin, Point, Profile, Promise};
 use tailbound_wire::BudgetState;
 
-use super::{Model, even_rate, model::PROOF_SECONDS};
+use super::{Model, even_rate, model::PROOF_SECONDS, scaling::NEW_RATE};
 use crate::{
     Survey,
     measured::{Replica, Usage},
@@ -28,6 +28,8 @@ const NEAR_LEVELS: i32 = 6;
 const NEW_HEIGHT: f32 = 1.2;
 /// How long a breach is held against a rate that has not come again.
 const KNEE_MEMORY: Duration = Duration::from_secs(24 * 3600);
+/// A host calls it a breach this long after the first bad window.
+const BREACH_DELAY: Duration = Duration::from_secs(5);
 /// A profile goes through the log, so it follows only changes of this share, and this far apart.
 const NOTABLE: f32 = 0.05;
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -45,14 +47,16 @@ impl<'a> Survey<'a> {
     pub(crate) fn learn(&self, job: &'a Job, replicas: &[&Replica]) -> Option<Change> {
         let promise = job.spec().template.promise.as_ref()?;
         let known = job.current.profile.clone().unwrap_or_default();
-        let seen = self.observe(&known, replicas);
+        let seen = self.observe(&known, promise, replicas);
         let duty = even_rate(promise, job.current.replicas);
         let seen = seen.map(|seen| no_cheaper(seen, Model::new(&known, promise), duty));
         let mut profile =
             seen.map_or_else(|| (*known).clone(), |seen| merged(&known, seen, promise));
+        let excused = self.breach_of_another_cause(Model::new(&known, promise), replicas);
         let stale = |point: &Point| {
             let age = self.since(Steady(point.at));
-            !point.held && point.origin == Origin::Traffic && age > KNEE_MEMORY
+            let is_void = age > KNEE_MEMORY || excused.is_some_and(|lasted| age <= lasted);
+            !point.held && point.origin == Origin::Traffic && is_void
         };
         profile.points.retain(|point| !stale(point));
         let vouch = job.vouched != Some(job.current.version)
@@ -64,7 +68,27 @@ impl<'a> Survey<'a> {
             || profile.workers != known.workers
             || is_due && profile.points.iter().zip(&known.points).any(|(a, b)| differ(a, b));
         let (version, profile) = (job.current.version, Arc::new(profile));
-        (vouch || is_news).then_some(Change::Learn { job: job.id, version, profile, vouch })
+        (vouch || is_news).then_some(Change::Job(JobChange::Learn {
+            job: job.id,
+            version,
+            profile,
+            vouch,
+        }))
+    }
+
+    /// For how long the present breach has lasted, if replicas that were added during it are as late at a rate
+    /// that has held. They had no backlog, so the cause is not the rate, but something like a slow dependency.
+    fn breach_of_another_cause(&self, model: Model, replicas: &[&Replica]) -> Option<Duration> {
+        let measured = replicas.iter().filter_map(|it| Some((it, it.measured?.1)));
+        let lasted =
+            measured.clone().map(|(_, usage)| usage.breach.lasted).max().filter(|it| *it > 0)?;
+        let (lasted, held) = (Duration::from_secs(lasted.into()), model.proof(f32::INFINITY)?.rate);
+        let added = measured.filter(|(it, _)| self.since(it.task.since) <= lasted + BREACH_DELAY);
+        let votes = added.map(|(it, usage)| {
+            let rate = usage.breach.rate_over(usage.windows as usize);
+            it.is_breaching() && rate <= NEW_RATE * held
+        });
+        crate::health::most(votes).then_some(lasted + BREACH_DELAY)
     }
 
     /// Whether the evidence supports the promised rate, on CPU that is its own. Free CPU will not do,
@@ -90,7 +114,12 @@ impl<'a> Survey<'a> {
     }
 
     /// The mean of the replicas that have traffic, as a profile of one point.
-    fn observe(&self, known: &Profile, replicas: &[&Replica]) -> Option<Profile> {
+    fn observe(
+        &self,
+        known: &Profile,
+        promise: &Promise,
+        replicas: &[&Replica],
+    ) -> Option<Profile> {
         let busy = replicas.iter().filter_map(|replica| Some((replica, replica.measured?)));
         let busy: Vec<_> = busy.filter(|(_, (_, usage))| usage.samples >= LEAST_WINDOWS).collect();
         let (_, (_, first)) = busy.first()?;
@@ -111,7 +140,10 @@ impl<'a> Survey<'a> {
         if most(&|it| it.is_breaching()) && !pressed && proven.is_some_and(is_collapse) {
             return None;
         }
-        let workers = first.workers.or(known.workers);
+        // Background work says nothing of what more requests would take, or of who serves them.
+        let duration = mean(&|_, usage| usage.recent.mean);
+        let background = Model::new(known, promise).background(rate, duration, cores);
+        let workers = first.workers.filter(|_| background == 0.0).or(known.workers);
         let at_limit = proven.is_some_and(|proven| rate > NEW_HEIGHT * proven.rate)
             || most(&|it| it.is_saturated());
         let seconds = mean(&|_, usage| usage.samples as f32);
@@ -120,8 +152,8 @@ impl<'a> Survey<'a> {
         let point = Point {
             rate,
             // A request that fails may cost anything.
-            cores: if failing { 0.0 } else { cores },
-            mean: mean(&|_, usage| usage.recent.mean),
+            cores: if failing { 0.0 } else { cores - background },
+            mean: duration,
             p50: mean(&|_, usage| usage.recent.p50),
             p90: mean(&|_, usage| usage.recent.p90),
             tail,
@@ -189,7 +221,12 @@ pub(crate) fn merged(known: &Profile, seen: Profile, promise: &Promise) -> Profi
         ..seen
     };
     for point in seen.points {
-        let expected = Model::new(&profile, promise).cores(point.rate);
+        // It is compared with the point that takes its cost, or the same surprise would come again and again.
+        let alike = profile.points.iter().find(|it| level(it) == level(&point) && it.cores > 0.0);
+        let expected = match alike.map(|it| it.cores * point.rate / it.rate) {
+            Some(cores) => Some(super::Range { low: cores, high: cores }),
+            None => Model::new(&profile, promise).cores(point.rate),
+        };
         add(&mut profile.points, point, expected);
     }
     profile
@@ -265,4 +302,29 @@ fn add(points: &mut Vec<Point>, mut new: Point, expected: Option<super::Range>) 
     points.retain(|point| point.origin.tells_tail() || point.cores > 0.0);
     points.sort_by(|a, b| a.rate.total_cmp(&b.rate));
     points.drain(..points.len().saturating_sub(MAX_POINTS));
+}
+
+#[test]
+fn the_same_measurement_rescales_higher_rates_only_once() {
+    let promise = Promise { targets: Vec::new(), rate: 50 };
+    let point = |(rate, cores)| Point {
+        rate,
+        cores,
+        mean: 0.01,
+        p50: 0.01,
+        p90: 0.01,
+        tail: 0.2,
+        held: true,
+        seconds: 30.0,
+        cold: 1.0,
+        origin: Origin::Traffic,
+        at: 0,
+    };
+    let profile = |points: &[(f32, f32)]| Profile {
+        points: points.iter().copied().map(point).collect(),
+        ..Profile::default()
+    };
+    let learn = |known: &Profile| merged(known, profile(&[(15.0, 0.1)]), &promise);
+    let once = learn(&profile(&[(12.0, 0.02), (17.5, 0.12), (30.0, 0.2)]));
+    assert!(learn(&once).points[2].cores <= 1.01 * once.points[2].cores);
 }

@@ -3,7 +3,7 @@
 //! The evidence is a [`Profile`](tailbound_model::Profile) in the ledger: what one replica did at a
 //! few rates. `learn` keeps it up to date, `inherit` passes it to the next version or to another job,
 //! and `model` reads ranges off it with the formulas of `queue`. `demand` turns those into what a
-//! job needs of its hosts, and `report` into what its owner is told.
+//! job needs of its hosts, `scaling` into its number of replicas, and `report` into what its owner is told.
 
 mod demand;
 mod inherit;
@@ -11,6 +11,7 @@ mod learn;
 mod model;
 mod queue;
 mod report;
+mod scaling;
 
 pub(crate) use demand::{FULLNESS, Losses, even_rate, reservation};
 pub(crate) use inherit::{Start, is_same_program, twins};
@@ -19,3 +20,4 @@ pub(crate) use model::Model;
 pub use model::{Limit, Range};
 pub use report::Capacity;
 pub(crate) use report::NO_ROOM;
+pub(crate) use scaling::Overload;

@@ -22,6 +22,8 @@ const SAVING_POWER: f32 = 0.45;
 const LEAST_SAVING: f32 = 1.15;
 /// The cores that a worker's one thread can keep busy, with its collector and compiler.
 const WORKER_CORES: f32 = 1.3;
+/// A request keeps at most this many cores busy while it lasts, unless measurements show otherwise.
+const REQUEST_CORES: f32 = 3.0;
 /// Stands for a rate with no known limit, in a search.
 const UTMOST: f32 = 1e8;
 
@@ -110,19 +112,29 @@ impl<'a> Model<'a> {
             }
             (Some(below), None) => {
                 let stretch = rate / below.rate;
-                let mut cost =
-                    (below.cores - self.profile.idle.unwrap_or(0.0)).max(0.0) / below.rate;
-                if self.profile.idle.is_none() && stretch > SHORT_REACH {
-                    // CPU far beyond the time that its requests take is likely to be a fixed cost.
-                    cost = cost.min(3.0 * below.mean);
-                }
-                let high = below.cores + (rate - below.rate) * cost;
+                let cost = (below.cores - self.profile.idle.unwrap_or(0.0)).max(0.0) / below.rate;
+                let at = |cost: f32| below.cores + (rate - below.rate) * cost;
+                // CPU far beyond the time that its requests take may be a fixed cost.
+                let least = at(cost.min(REQUEST_CORES * below.mean));
+                let is_likely = self.profile.idle.is_none() && stretch > SHORT_REACH;
+                let high = if is_likely { least } else { at(cost) };
                 let saving = below.cores.powf(-SAVING_POWER).max(LEAST_SAVING).min(stretch.sqrt());
-                (high / saving, high, below.cold)
+                (least / saving, high, below.cold)
             }
             (None, None) => return None,
         };
         Some(Range { low: low / cold, high })
+    }
+
+    /// The part of `cores` that is background work, such as compaction, when requests come at `rate`
+    /// and take `mean` seconds. Requests that had become so much dearer would also take longer.
+    pub(crate) fn background(self, rate: f32, mean: f32, cores: f32) -> f32 {
+        let is_own = |basis: &&Point| basis.origin != Origin::Guess;
+        let Some((basis, usual)) = self.basis(rate).filter(is_own).zip(self.cores(rate)) else {
+            return 0.0;
+        };
+        let explained = usual.high + rate * REQUEST_CORES * (mean - basis.mean).max(0.0);
+        if MARGIN * cores > explained { cores - explained } else { 0.0 }
     }
 
     /// The lowest rate at which it missed a target for want of capacity.

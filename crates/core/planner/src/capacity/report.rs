@@ -112,10 +112,10 @@ impl<'a> Survey<'a> {
     }
 
     /// Says up to what rate the job's promise is proven, as a clause.
-    pub(crate) fn proven_so_far(&self, job: &'a Job, cores: f32) -> String {
+    pub(crate) fn proven_so_far(&self, job: &'a Job, model: Option<Model>, cores: f32) -> String {
         let replicas = job.current.replicas as f32;
         let promised = grouped(job.spec().template.promise.as_ref().map_or(0, |it| it.rate));
-        let model = self.model(job).filter(|_| !self.may_fail_unseen(job));
+        let model = model.filter(|_| !self.may_fail_unseen(job));
         let Some((model, proof)) = model.and_then(|it| Some((it, it.proof(cores)?))) else {
             return format!(
                 "none of the {promised} requests a second that it promises is proven yet"

@@ -6,7 +6,7 @@
 use tailbound_wire::{BudgetState, Resident, Work};
 
 /// The windows whose rates are kept.
-const KEPT_WINDOWS: usize = 8;
+pub(crate) const KEPT_WINDOWS: usize = 8;
 /// The median of this many windows is not that of one in which the traffic had only begun.
 const LEAST_TELLING: usize = 3;
 /// So many good windows in a row show that a replica can hold where it is, and so few end a breach.
@@ -32,39 +32,6 @@ pub(crate) struct Breach {
     /// The lowest rate at which it has stayed over target, since it last did not.
     pub(crate) least_rate: Option<u32>,
     pub(crate) outcomes: Outcomes,
-    pub(crate) bouts: Bouts,
-}
-
-/// Runs of bad windows. The calm after one proves nothing until it has outlasted the calm before it.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Bouts {
-    /// The windows since the latest, if that is remembered.
-    calm: Option<u16>,
-    /// How many it takes to show that they are over.
-    needed: u16,
-}
-
-impl Bouts {
-    /// The floor ends a breach that batch work causes before it is this long.
-    const LEAST: u8 = 4;
-    const FIRST_CALM: u16 = 20;
-    /// Runs that are further apart have nothing to do with each other.
-    const MEMORY: u16 = 300;
-
-    fn add(&mut self, bad_for: u8) {
-        self.calm = self.calm.map(|calm| calm + 1).filter(|calm| *calm <= 2 * Self::MEMORY);
-        if bad_for < Self::LEAST {
-            return;
-        }
-        self.needed = match self.calm.replace(0).filter(|calm| *calm <= Self::MEMORY) {
-            Some(calm) => self.needed.max(calm + calm / 2),
-            None => Self::FIRST_CALM,
-        };
-    }
-
-    pub(crate) fn may_return(self) -> bool {
-        self.calm.is_some_and(|calm| calm < self.needed)
-    }
 }
 
 /// Requests a second over the last few windows, by what became of them.
@@ -94,6 +61,12 @@ impl Breach {
         (1..=KEPT_WINDOWS / 2).contains(&self.windows.iter().filter(|(_, bad)| *bad).count())
     }
 
+    /// The mean requests of up to so many of the latest windows.
+    pub(crate) fn rate_over(&self, windows: usize) -> f32 {
+        let latest = &self.windows[..windows.clamp(1, KEPT_WINDOWS)];
+        latest.iter().map(|(requests, _)| *requests as f32).sum::<f32>() / latest.len() as f32
+    }
+
     /// The windows for which stalls that keep coming have put it in breach.
     pub(crate) fn fitful_for(&self) -> u8 {
         if self.fits >= LEAST_FITS { self.troubled } else { 0 }
@@ -104,7 +77,6 @@ impl Breach {
         self.windows.rotate_right(1);
         self.windows[0] = (window.requests, window.budget.bad_for > 0);
         let budget = window.budget;
-        self.bouts.add(budget.bad_for);
         let is_ill = budget.state == BudgetState::Breached && budget.good_for < RECOVERED_WINDOWS;
         self.lasted = if is_ill { self.lasted.saturating_add(1) } else { 0 };
         (self.troubled, self.fits) = match budget.state {

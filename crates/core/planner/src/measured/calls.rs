@@ -1,14 +1,15 @@
 //! Works out which jobs are behind the addresses and names that tasks call.
 
 use std::{
-    collections::BTreeMap,
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
 
-use tailbound_ledger::{Host, Ledger};
-use tailbound_model::{HostName, JobId, JobName, Mono};
+use tailbound_ledger::{Host, Ledger, Task};
+use tailbound_model::{HostName, JobId, Mono};
 use tailbound_wire::{Digest, Phase};
 
 /// A call that was seen longer ago than this has been logged by now, if it ever will be.
@@ -22,15 +23,6 @@ pub(crate) struct CallMap {
     seen: imbl::OrdMap<(JobId, JobId), Mono>,
 }
 
-/// A port of a committed task.
-struct Listener<'a> {
-    job: JobId,
-    name: &'a JobName,
-    host: &'a Host,
-    /// The host's address, unless that is a name.
-    ip: Option<IpAddr>,
-}
-
 impl CallMap {
     pub(super) fn observe(&mut self, digest: &Arc<Digest>) {
         if !digest.calls.is_empty() {
@@ -42,22 +34,26 @@ impl CallMap {
         let stale = self.seen.iter().filter(|(_, at)| now.since(**at) > MEMORY);
         let stale: Vec<_> = stale.map(|(pair, _)| *pair).collect();
         stale.iter().for_each(|pair| _ = self.seen.remove(pair));
-        let digests = std::mem::take(&mut self.unread);
-        let all = || digests.values().flat_map(|it| &it.calls);
-        let ports = all().flat_map(|calls| &calls.to).map(SocketAddr::port);
-        let listeners =
-            listeners(ledger, ports.chain(all().flat_map(|it| &it.named).map(|(_, port)| *port)));
+        if self.unread.is_empty() {
+            return;
+        }
+        let (addresses, mut pairs) = (Addresses::of(ledger), BTreeSet::new());
+        let (digests, mut names) = (std::mem::take(&mut self.unread), BTreeMap::new());
         for (host, digest) in &digests {
             for calls in &digest.calls {
-                let callees =
-                    calls.to.iter().filter_map(|to| callee(&listeners[&to.port()], host, to));
-                let named = calls.named.iter();
-                let callees =
-                    callees.chain(named.filter_map(|(name, port)| by_name(&listeners[port], name)));
-                self.seen
-                    .extend(callees.filter(|to| *to != calls.job).map(|to| ((calls.job, to), now)));
+                let by_address = calls.to.iter().filter_map(|to| addresses.callee(host, to));
+                let by_name = calls.named.iter().filter_map(|called @ (name, port)| {
+                    *names.entry(called).or_insert_with(|| addresses.named(name, *port))
+                });
+                pairs.extend(
+                    by_address
+                        .chain(by_name)
+                        .filter(|to| *to != calls.job)
+                        .map(|to| (calls.job, to)),
+                );
             }
         }
+        self.seen.extend(pairs.into_iter().map(|pair| (pair, now)));
     }
 
     pub(crate) fn callees(&self, job: JobId) -> impl Iterator<Item = JobId> {
@@ -65,50 +61,101 @@ impl CallMap {
     }
 }
 
-fn listeners(
-    ledger: &Ledger,
-    ports: impl Iterator<Item = u16>,
-) -> BTreeMap<u16, Vec<Listener<'_>>> {
-    let mut listeners: BTreeMap<_, _> = ports.map(|port| (port, Vec::new())).collect();
-    if listeners.is_empty() {
-        return listeners;
+/// The ports of a committed task that runs.
+fn ports_of(task: &Task) -> impl Iterator<Item = u16> {
+    let ports = match &task.phase {
+        Some(Phase::Running { port, ports, .. }) if task.class.is_committed() => {
+            Some(ports.values().chain([port]))
+        }
+        _ => None,
+    };
+    ports.into_iter().flatten().copied()
+}
+
+fn listener_on(host: &Host, port: u16) -> Option<JobId> {
+    host.tasks
+        .values()
+        .filter(|task| ports_of(task).any(|it| it == port))
+        .map(|task| task.job)
+        .min()
+}
+
+/// Some hosts. Their tasks are looked at only once something is known to call them.
+#[derive(Default)]
+struct Hosts<'a> {
+    hosts: Vec<&'a Host>,
+    /// Sorted, and each pair once.
+    listeners: OnceCell<Vec<(u16, JobId)>>,
+}
+
+impl Hosts<'_> {
+    fn jobs_at(&self, port: u16) -> impl Iterator<Item = JobId> {
+        let listeners = self.listeners.get_or_init(|| {
+            let tasks = self.hosts.iter().flat_map(|host| host.tasks.values());
+            let mut all =
+                Vec::from_iter(tasks.flat_map(|task| ports_of(task).map(|port| (port, task.job))));
+            all.sort_unstable();
+            all.dedup();
+            all
+        });
+        let from = &listeners[listeners.partition_point(|it| it.0 < port)..];
+        from.iter().take_while(move |it| it.0 == port).map(|it| it.1)
     }
-    let services = ledger.tended_from(JobId(0)).filter(|job| job.class().is_committed());
-    let tasks = services.flat_map(|job| ledger.tasks_of(job).map(|task| (job.name(), task)));
-    for (name, (task, host)) in tasks {
-        let Some(Phase::Running { port, ports, .. }) = &task.phase else { continue };
-        for port in ports.values().chain([port]) {
-            if let Some(found) = listeners.get_mut(port) {
-                found.push(Listener {
-                    job: task.job,
-                    name,
-                    host,
-                    ip: host.hello.address.parse().ok(),
-                });
+}
+
+/// The hosts by what they advertise.
+struct Addresses<'a> {
+    ledger: &'a Ledger,
+    by_ip: BTreeMap<IpAddr, Hosts<'a>>,
+    by_name: BTreeMap<String, Hosts<'a>>,
+    /// All that advertise a name.
+    without_ip: Hosts<'a>,
+}
+
+impl<'a> Addresses<'a> {
+    fn of(ledger: &'a Ledger) -> Self {
+        let (by_ip, by_name, without_ip) = Default::default();
+        let mut all = Self { ledger, by_ip, by_name, without_ip };
+        for host in ledger.hosts_after("") {
+            let address = &host.hello.address;
+            if let Ok(ip) = address.parse() {
+                all.by_ip.entry(ip).or_default().hosts.push(host);
+            } else {
+                all.by_name.entry(address.to_ascii_lowercase()).or_default().hosts.push(host);
+                all.without_ip.hosts.push(host);
             }
         }
+        all
     }
-    listeners
-}
 
-/// No name is resolved here, so a host that goes by one is matched if only one job has the port.
-fn callee(listeners: &[Listener], from: &HostName, to: &SocketAddr) -> Option<JobId> {
-    let ip = to.ip().to_canonical();
-    let local = listeners.iter().find(|it| ip.is_loopback() && it.host.name() == from);
-    let exact = local.or_else(|| listeners.iter().find(|it| it.ip == Some(ip)));
-    let named = || {
-        let mut jobs = listeners.iter().filter(|it| it.ip.is_none()).map(|it| it.job);
-        jobs.next().filter(|first| !ip.is_loopback() && jobs.all(|job| job == *first))
-    };
-    exact.map(|it| it.job).or_else(named)
-}
+    fn on_host(&self, name: &str, port: u16) -> Option<JobId> {
+        listener_on(self.ledger.host_named(name)?, port)
+    }
 
-/// A name stands for the host that advertises it, or for the job or host that its first label names.
-fn by_name(listeners: &[Listener], name: &str) -> Option<JobId> {
-    let label = name.split('.').next()?;
-    let is_meant = |it: &&Listener| {
-        it.host.hello.address.eq_ignore_ascii_case(name)
-            || [it.name.as_str(), it.host.name().as_str()].contains(&label)
-    };
-    listeners.iter().find(is_meant).map(|it| it.job)
+    /// No name is resolved here, so a host that goes by one is matched if only one job has the port.
+    fn callee(&self, from: &HostName, to: &SocketAddr) -> Option<JobId> {
+        let (ip, port) = (to.ip().to_canonical(), to.port());
+        let exact = || self.by_ip.get(&ip)?.jobs_at(port).next();
+        if ip.is_loopback() {
+            return self.on_host(from.as_str(), port).or_else(exact);
+        }
+        exact().or_else(|| {
+            let mut jobs = self.without_ip.jobs_at(port);
+            jobs.next().filter(|_| jobs.next().is_none())
+        })
+    }
+
+    /// A name stands for the host that advertises it, or for the job or host that its first label names.
+    fn named(&self, name: &str, port: u16) -> Option<JobId> {
+        let label = name.split('.').next()?;
+        let advertisers = match name.parse() {
+            Ok(ip) => self.by_ip.get(&ip),
+            Err(_) => self.by_name.get(&name.to_ascii_lowercase()),
+        };
+        let advertised = advertisers.and_then(|hosts| hosts.jobs_at(port).next());
+        let job = self.ledger.job_named(label).filter(|job| {
+            self.ledger.tasks_of(job).any(|(task, _)| ports_of(task).any(|it| it == port))
+        });
+        [advertised, job.map(|job| job.id), self.on_host(label, port)].into_iter().flatten().min()
+    }
 }

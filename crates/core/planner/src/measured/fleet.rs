@@ -1,13 +1,13 @@
 //! The latest digest of every host, with running means.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use tailbound_ledger::Ledger;
 use tailbound_model::{HostName, Mono, TaskId};
 use tailbound_wire::{Digest, Resident};
 
-use super::{calls::CallMap, usage::Usage};
-use crate::batch::caps_all_cpu;
+use super::{by_host::ByHost, calls::CallMap, usage::Usage};
+use crate::{batch::caps_all_cpu, callers::CallReports};
 
 /// The weight of the newest window in a host's running means.
 const SMOOTHING: f32 = 0.3;
@@ -17,13 +17,24 @@ const CAP_MEMORY: Duration = Duration::from_secs(45);
 const CAP_LEAK: f32 = 0.2;
 /// A digest may come before the entry that registers its host, but not by this much.
 const UNREGISTERED: Duration = Duration::from_secs(60);
+/// Every host measures each second. A longer gap in all their digests is the server's own, or its relays'.
+const DEAFNESS: Duration = Duration::from_millis(1200);
 
 /// Every replica keeps one, so that a new leader starts warm. Cloning it is O(1).
 #[derive(Clone, Debug, Default)]
 pub struct Fleet {
-    /// Only ever looked up, so its order cannot reach a decision.
-    hosts: imbl::HashMap<HostName, Arc<HostView>>,
+    hosts: ByHost<HostView>,
+    /// The latest `not_before` of any host.
+    newest: Mono,
     pub(crate) calls: CallMap,
+    pub(crate) suspects: crate::health::Suspects,
+    /// When the last time ended in which no host was heard.
+    pub(crate) deaf_until: Mono,
+    /// The hosts that this server does not hear at all.
+    pub silences: Arc<crate::Silences>,
+    pub(crate) reports: CallReports,
+    /// How much batch work may be placed beside each service.
+    pub rations: Arc<crate::Rations>,
 }
 
 #[derive(Debug)]
@@ -34,11 +45,12 @@ pub(crate) struct HostView {
     /// One for each of the digest's residents.
     usage: Vec<Usage>,
     /// What each committed task has lately used, with requests or without.
-    loads: BTreeMap<TaskId, Load>,
+    loads: Vec<(TaskId, Load)>,
     /// Cores used by anything but tasks. It rises slowly, since a burst says little of the future.
     pub(crate) foreign_cores: f32,
     /// The cores to which it last held all best-effort work together, and when.
     pub(crate) batch_cap: Option<(f32, Mono)>,
+    pub(crate) outages: crate::health::Outages,
 }
 
 /// In cores.
@@ -80,7 +92,7 @@ impl Fleet {
         });
         let used = digest.residents.iter().map(|it| (it.task, it.cpu));
         let loads = used.chain(digest.reserved.iter().copied()).map(|(task, cpu)| {
-            let known = before.and_then(|view| view.loads.get(&task).copied());
+            let known = before.and_then(|view| view.load_of(task));
             (task, known.unwrap_or_default().after(cpu.cores() as f32))
         });
         let foreign = digest.other_cpu.cores() as f32;
@@ -92,15 +104,22 @@ impl Fleet {
                 .and_then(|view| view.batch_cap)
                 .filter(|(cap, at)| used <= cap + CAP_LEAK && not_before.since(*at) < CAP_MEMORY),
         };
+        let newest = self.newest.max(not_before);
         let view = HostView {
             batch_cap,
+            outages: crate::health::Outages::after(before, &digest, not_before, newest),
             foreign_cores: foreign.min(smooth(before.map(|view| view.foreign_cores), foreign)),
             not_before,
             usage: usage.collect(),
             loads: loads.collect(),
             digest,
         };
+        if newest.since(self.newest) > DEAFNESS {
+            self.deaf_until = newest;
+        }
+        self.newest = newest;
         self.calls.observe(&view.digest);
+        self.suspects.observe(&view);
         self.hosts.insert(view.digest.host.clone(), Arc::new(view));
     }
 
@@ -112,6 +131,9 @@ impl Fleet {
 
     /// Drops the digests of hosts that were forgotten. It looks at every host, so call it rarely.
     pub fn prune(&mut self, ledger: &Ledger, now: Mono) {
+        self.reports.prune(now);
+        self.suspects
+            .prune(now, |name| ledger.host_named(name.as_str()).is_some_and(|it| it.is_open()));
         self.hosts.retain(|name, view| {
             now.since(view.not_before) < UNREGISTERED || ledger.host_named(name.as_str()).is_some()
         });
@@ -125,7 +147,11 @@ impl Fleet {
 impl HostView {
     /// The cores that a committed task has lately used.
     pub(crate) fn load(&self, task: TaskId) -> f32 {
-        self.loads.get(&task).map_or(0.0, |load| load.lasting)
+        self.load_of(task).map_or(0.0, |load| load.lasting)
+    }
+
+    fn load_of(&self, task: TaskId) -> Option<Load> {
+        self.loads.iter().rfind(|it| it.0 == task).map(|it| it.1)
     }
 
     pub(crate) fn residents(&self) -> impl Iterator<Item = (&Resident, &Usage)> {

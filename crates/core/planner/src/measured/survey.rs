@@ -11,7 +11,7 @@ use super::{Fleet, HostView, breach::RECOVERED_WINDOWS, usage::Usage};
 /// The age that a punctual host's measurements reach just before its next digest.
 const USUAL_AGE: Duration = Duration::from_millis(1700);
 /// A host whose committed tasks use this share of its CPU is crowded.
-const CROWDED: f64 = 0.7;
+pub(crate) const CROWDED: f64 = 0.7;
 
 /// The share of a core at which a worker is saturated.
 const SATURATED: f32 = 0.7;
@@ -98,6 +98,24 @@ impl<'a> Survey<'a> {
         self.view(host).map(|view| self.now.since(view.not_before))
     }
 
+    /// That age, if it is one. A digest that echoes none of this server's beacons is dated at boot.
+    pub fn known_age(&self, host: &Host) -> Option<Duration> {
+        self.age(host).filter(|age| *age < self.now.since(Mono(0)))
+    }
+
+    /// For how long the host has been silent, as a predicate, if its measurements are not fresh.
+    pub fn silence(&self, host: &Host) -> Option<String> {
+        self.fresh(host).is_none().then(|| match self.known_age(host) {
+            Some(age) => format!("has not been heard for {:.0} s", age.as_secs_f32()),
+            None => "has not been heard by this server since one of them started".into(),
+        })
+    }
+
+    /// Whose fault it is, if this server does not hear the host.
+    pub(crate) fn absence(&self, host: &Host) -> Option<tailbound_wire::Absence> {
+        self.fleet.silences.absences.get(host.name()).copied()
+    }
+
     /// The host's latest digest, however old.
     pub fn digest(&self, host: &Host) -> Option<&'a Digest> {
         self.view(host).map(|view| &*view.digest)
@@ -155,8 +173,9 @@ impl<'a> Survey<'a> {
         self.ledger.stamp().steady.since(moment)
     }
 
-    pub(crate) fn job_name(&self, id: JobId) -> &'a str {
-        self.ledger.job(id).map_or("a stopped job", |job| job.name().as_str())
+    /// The name of the job `id`, for a text about another.
+    pub fn job_name(&self, id: JobId) -> std::borrow::Cow<'a, str> {
+        self.ledger.job(id).map_or("a stopped job".into(), |job| self.ledger.mention(job.name()))
     }
 
     /// The same measurements beside a later state of the ledger.

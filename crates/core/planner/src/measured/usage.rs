@@ -54,6 +54,7 @@ pub(crate) struct Usage {
     /// Its worker processes, if each does its work on one thread.
     pub(crate) workers: Option<u16>,
     pub(crate) breach: Breach,
+    pub(crate) spikes: crate::placement::Spikes,
     /// The latest window's work, and the rate over the last two or three.
     last: Option<Work>,
     quick_rate: f32,
@@ -71,6 +72,7 @@ impl Usage {
         }
         self.windows = self.windows.saturating_add((window.requests > 0).into());
         self.breach.add(window);
+        self.spikes.add(window);
         if window.requests > 0 {
             self.follow_warming();
         }

@@ -21,6 +21,10 @@ const SAMPLE: usize = 16;
 const SPREAD_SAMPLE: usize = 256;
 /// The sample grows to this many while too few of its hosts have memory that nobody uses.
 const ROOMY_SAMPLE: usize = 256;
+/// The walk is in random order. It ends once it has met this many stale hosts, and the next number of them for
+/// each fresh one: the likely cause is overload, and each request would otherwise add a visit to most hosts.
+const MANY_STALE: usize = 1024;
+const STALE_PER_FRESH: usize = 64;
 /// Making a host that bore a resource surely exposed to it counts as this much pressure. Services that
 /// can be hurt thus gather, up to a point, and leave hosts on which anything may run.
 const SPOILING: f32 = 0.5;
@@ -29,7 +33,8 @@ const KEPT_DIVISOR: u32 = 4;
 const AMPLE: f64 = 0.7;
 /// Hosts whose pressure differs by less than this are picked between at random.
 const JITTER: f32 = 0.03;
-/// The hosts on which smaller sizes are tried, which bounds the cost of a refusal's advice.
+/// The hosts on which smaller sizes are tried, or one for each replica if that is more. It bounds the
+/// cost of a refusal's advice.
 const ADVICE_SAMPLE: usize = 64;
 /// Advice rounds CPU down to this many millicores.
 const CPU_STEP: u64 = 50;
@@ -58,15 +63,23 @@ struct Candidate<'a> {
 }
 
 /// The least is the best. The last part is the candidate's position.
-type Rank = (u32, bool, bool, u32, usize);
+type Rank = (bool, u32, bool, bool, bool, u32, usize);
 
 impl Candidate<'_> {
-    /// Emptier of this job first, then one where no best-effort task has to make way, then one with
-    /// ample room, then less pressed.
+    /// One that is not sick first, then one emptier of this job, then one that is not on probation, then one
+    /// where no best-effort task has to make way, then one with ample room, then less pressed.
     fn rank(&self, position: usize) -> Reverse<Rank> {
         let displaces = self.size.0 * u64::from(self.added + 1) > self.host.spare_memory().0;
         let pressure = (self.fit.pressure * 1e6) as u32;
-        Reverse((self.replicas, displaces || self.takes_port, !self.is_ample, pressure, position))
+        Reverse((
+            self.host.sickness().is_some(),
+            self.replicas,
+            self.host.is_on_probation(),
+            displaces || self.takes_port,
+            !self.is_ample,
+            pressure,
+            position,
+        ))
     }
 }
 
@@ -105,7 +118,7 @@ struct Zone {
 }
 
 /// The host's value of the label that the job spreads over.
-pub(crate) fn zone_of(job: &Job, host: &Host) -> Option<String> {
+fn zone_of(job: &Job, host: &Host) -> Option<String> {
     host.hello.labels.get(job.spec().spread.as_ref()?).cloned()
 }
 
@@ -131,8 +144,16 @@ pub(crate) fn choose_hosts(
     let least = if job.spec().spread.is_some() { SPREAD_SAMPLE } else { SAMPLE };
     let mut wanted = least.max(2 * count as usize);
     let (exposed, mut roomy) = (survey.exposure_of_service(staffed), 0);
+    let (mut stale, mut fresh) = (0, 0);
     for host in eligible_hosts(survey.ledger, &job.spec().require, rng) {
-        match fit_replicas(survey, host, search) {
+        let fit = fit_replicas(survey, host, search);
+        if matches!(fit, Err(Miss::Stale(_))) {
+            stale += 1
+        } else {
+            fresh += 1
+        }
+        match fit {
+            Err(_) if stale > MANY_STALE.max(STALE_PER_FRESH * fresh) => break,
             Err(miss) => misses.add(host, miss),
             Ok(mut fit) => {
                 let is_ample = is_ample(survey, host, job, &fit);
@@ -164,8 +185,12 @@ pub(crate) fn choose_hosts(
 
     let mut chosen = Vec::new();
     while chosen.len() < count as usize
-        && let Some(zone) = (zones.values_mut().filter(|zone| !zone.best.is_empty()))
-            .min_by_key(|zone| (zone.replicas, zone.best.peek().map(|rank| rank.0)))
+        && let Some(zone) =
+            (zones.values_mut().filter(|zone| !zone.best.is_empty())).min_by_key(|zone| {
+                zone.best
+                    .peek()
+                    .map(|&Reverse(rank @ (is_sick, ..))| (is_sick, zone.replicas, rank))
+            })
         && let Some(Reverse((.., position))) = zone.best.pop()
     {
         let candidate = &mut candidates[position];
@@ -194,10 +219,31 @@ pub(super) fn fit_replicas<'a>(
     search: Query<'a>,
 ) -> Result<Fit, Miss<'a>> {
     if search.avoid.contains(&host.id) {
-        return Err(Miss::Leaving);
+        return Err(why_it_leaves(survey, host, search));
+    }
+    // A sick host is only for a replica that is owed, and would otherwise run nowhere.
+    if host.sickness().is_some() && (search.urgency == Urgency::New || !search.avoid.is_empty()) {
+        return Err(Miss::Sick(host.id));
     }
     let fit = survey.fit(host, search.job, search.job.size(), search.urgency)?;
     Ok(Fit { replicas: fit.replicas.min(survey.port_room(host, search.job, None)?), ..fit })
+}
+
+/// The CPU of each of the job's replicas on `host` that has yet to grow to the job's size.
+fn undersized(host: &Host, job: &Job) -> impl Iterator<Item = Millicores> {
+    let own = host.tasks.values().filter(|task| task.job == job.id && job.is_current(task));
+    own.map(|task| task.size.cpu).filter(|cpu| *cpu < job.size().cpu)
+}
+
+/// The shortfall, if the host's replica leaves because it cannot grow there.
+fn why_it_leaves<'a>(survey: &Survey<'a>, host: &Host, search: Query<'a>) -> Miss<'a> {
+    let Some(held) = undersized(host, search.job).min() else { return Miss::Leaving };
+    let extra = Resources { cpu: search.job.size().cpu - held, ..Resources::default() };
+    match survey.fit(host, search.job, extra, Urgency::Owed) {
+        Err(Miss::Cpu { free }) => Miss::Cpu { free: free + held },
+        Err(miss) => miss,
+        Ok(_) => Miss::Leaving,
+    }
 }
 
 /// What stops a host that has taken `taken` replicas from taking another.
@@ -289,19 +335,29 @@ impl<'a> Misses<'a> {
             return None;
         }
         let mut rng = SmallRng::seed_from_u64(0);
-        hosts.extend(
-            eligible_hosts(survey.ledger, &job.spec().require, &mut rng).take(ADVICE_SAMPLE),
-        );
-        hosts.retain(|host| !avoid.contains(&host.id));
+        let sample = ADVICE_SAMPLE.max(count as usize);
+        hosts.extend(eligible_hosts(survey.ledger, &job.spec().require, &mut rng).take(sample));
+        hosts.extend(avoid.iter().map(|host| survey.ledger.host(*host)));
         hosts.sort_by_key(|host| host.id);
         hosts.dedup_by_key(|host| host.id);
+        let (leaving, hosts): (Vec<_>, Vec<_>) =
+            hosts.into_iter().partition(|host| avoid.contains(&host.id));
+        let grow_in_place = |host: &Host, cpu: Millicores| {
+            let extra = undersized(host, job).map(|held| cpu - held).sum();
+            let extra = Resources { cpu: extra, ..Resources::default() };
+            let fits = survey.fit(host, job, extra, Urgency::Owed).is_ok();
+            if fits { undersized(host, job).count() as u64 } else { 0 }
+        };
         let fits = |cpu: u64, mebibytes: u64| {
             let size = Resources { cpu: Millicores(cpu as u32), memory: Memory(mebibytes << 20) };
             let rooms = hosts.iter().filter_map(|host| {
                 let replicas = survey.fit(host, job, size, urgency).ok()?.replicas;
                 Some(u64::from(replicas.min(survey.port_room(host, job, None).ok()?)))
             });
-            rooms.sum::<u64>() >= u64::from(count)
+            // A change of `memory` would replace the replicas.
+            let kept = leaving.iter().filter(|_| size.memory >= job.size().memory);
+            rooms.chain(kept.map(|host| grow_in_place(host, size.cpu))).sum::<u64>()
+                >= u64::from(count)
         };
         let (cpu, mebibytes) = (u64::from(size.cpu.0), size.memory.0.div_ceil(1 << 20));
         let cores = |steps: u64| Millicores((steps * CPU_STEP) as u32).cores();

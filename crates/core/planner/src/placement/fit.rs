@@ -2,25 +2,22 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Host, Job, Obstacle, Rollout, Standing, Task};
+use tailbound_ledger::{Host, HostId, Job, Obstacle, Rollout, Standing, Task};
 use tailbound_model::{Class, JobId, Memory, Millicores, Resources};
-use tailbound_wire::{BudgetState, Phase, Tail};
+use tailbound_wire::Phase;
 
-use super::{excess::is_excess, link::LINK_USE};
+use super::{
+    excess::is_excess,
+    link::LINK_USE,
+    neighbours::{Consent, MAX_RESIDENT_TAIL, consent, uncrowded_room},
+};
 use crate::capacity::even_rate;
 use crate::measured::{HostView, Survey};
 
-/// A resident whose tail is above this share of its target has no slack for a newcomer.
-const MAX_RESIDENT_TAIL: f32 = 0.9;
 /// Use up to this multiple of a reservation is noise, and is not held against the host.
 pub(crate) const USE_TOLERANCE: f32 = 1.1;
 /// So is this much more, since a host's counters are not all read at the same instant.
 const USE_NOISE_CORES: f32 = 0.03;
-/// A task may compute for this long after it starts or becomes ready, and yet have had no request.
-const START_UP: Duration = Duration::from_secs(8);
-/// Within this many requests and windows, its tail is just its first, cold request.
-const FIRST_WINDOWS: u32 = 10;
-const FIRST_REQUESTS: u32 = 200;
 
 /// How much a placement is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +60,7 @@ pub(crate) enum Miss<'a> {
     Leaving,
     Stale(Option<Duration>),
     Blocked,
+    Sick(HostId),
     Cpu {
         free: Millicores,
     },
@@ -96,6 +94,7 @@ impl Miss<'_> {
             Self::Label(..) => Obstacle::Labels,
             Self::Draining => Obstacle::Draining,
             Self::Leaving => Obstacle::Leaving,
+            Self::Sick(_) => Obstacle::Sick,
             Self::Stale(_) | Self::Blocked => Obstacle::Stale,
             Self::Cpu { .. } | Self::Overbooked => Obstacle::Cpu,
             Self::Memory { .. } => Obstacle::Memory,
@@ -119,6 +118,7 @@ impl Miss<'_> {
             | Self::Draining
             | Self::Leaving
             | Self::Blocked
+            | Self::Sick(_)
             | Self::Overbooked
             | Self::Port(_)
             | Self::Unmeasured(_) => 0.0,
@@ -128,6 +128,15 @@ impl Miss<'_> {
     pub(crate) fn describe(&self, survey: &Survey, need: Resources) -> String {
         let name = |job| survey.job_name(job);
         match *self {
+            Self::Label(key, value, _) if (key, value) == tailbound_wire::SECRETS_WITHOUT_ROOT => {
+                format!(
+                    "its agent has run without root, so its tasks could read each other's secrets; enrol \
+                 it again as root, or with `join-token --label {key}={value}`"
+                )
+            }
+            Self::Label(tailbound_ledger::NEWER_AGENT, field, _) => {
+                format!("its agent is too old for `{field}`; upgrade it")
+            }
             Self::Label(key, value, false) => format!("no label {key}={value}"),
             Self::Label(key, value, true) => format!(
                 "it only claims {key}={value}, and a job with secrets needs a label from the host's \
@@ -137,6 +146,9 @@ impl Miss<'_> {
             Self::Stale(None) => "no measurement yet, and the limit is 3 s".into(),
             Self::Stale(Some(age)) => {
                 format!("measured {:.1} s ago, and the limit is 3 s", age.as_secs_f64())
+            }
+            Self::Sick(host) => {
+                survey.ledger.host(host).sickness().map(|it| it.reason.clone()).unwrap_or_default()
             }
             Self::Blocked => "its agent is blocked, and starts nothing; check its disk".into(),
             Self::Cpu { free } => format!("{free} free, {} short", need.cpu - free),
@@ -153,7 +165,7 @@ impl Miss<'_> {
                 MAX_RESIDENT_TAIL * 100.0
             ),
             Self::Spike(job, share) => format!(
-                "the tail of {} reached {:.0}% of its target in the last 15 minutes",
+                "the tail of {} reached {:.0}% of its target or more in the last 15 minutes",
                 name(job),
                 share * 100.0
             ),
@@ -185,7 +197,11 @@ impl<'a> Survey<'a> {
     /// Checks what any task of `job` needs of a host, whatever its class.
     pub(crate) fn suits(&self, host: &Host, job: &'a Job) -> Result<(), Miss<'a>> {
         if let Some((key, value)) = self.ledger.missing_label(host, job.spec()) {
-            return Err(Miss::Label(key, value, host.hello.labels.get(key) == Some(value)));
+            return Err(Miss::Label(
+                key,
+                value,
+                host.hello.labels.get(key).is_some_and(|it| it == value),
+            ));
         }
         match host.standing {
             Standing::Present if host.draining => Err(Miss::Draining),
@@ -272,12 +288,19 @@ impl<'a> Survey<'a> {
         if need.memory > free.memory {
             return Err(Miss::Memory { free: free.memory });
         }
-        let worst_tail = residents_allow(self, host, view, job.id, urgency)?;
-        let measured_free = free.cpu - self.overuse(host, view, job.id);
+        let Consent { worst_tail, despite } =
+            consent(self, (host, view), (job.id, need.cpu), urgency)?;
+        // The router has no reservation. An accepted promise is better off beside it than nowhere.
+        let routing = if urgency == Urgency::New { view.digest.router_cpu } else { Millicores(0) };
+        let measured_free = free.cpu - self.overuse(host, view, job.id) - routing;
         if need.cpu > measured_free {
             return Err(Miss::Load { free: measured_free });
         }
-        let mut by_cpu = measured_free.0.checked_div(need.cpu.0).unwrap_or(u32::MAX);
+        let usable = match despite.is_empty() {
+            true => measured_free,
+            false => measured_free.min(uncrowded_room(self, host, view)),
+        };
+        let mut by_cpu = usable.0.checked_div(need.cpu.0).unwrap_or(u32::MAX);
         if urgency == Urgency::New && need.cpu.0 > 0 {
             let (residents, template) = (self.bursts(host), &job.spec().template);
             let rate = template.promise.as_ref().map(|it| even_rate(it, job.current.replicas));
@@ -329,66 +352,4 @@ impl<'a> Survey<'a> {
         }
         Millicores::from_cores(cores.into())
     }
-}
-
-/// Checks that the host's services have slack, and returns the worst of their recent tails. A job's
-/// own replicas never bar it, nor do services whose trouble may be its own, or it could not be mended.
-fn residents_allow<'a>(
-    survey: &Survey,
-    host: &Host,
-    view: &HostView,
-    job: JobId,
-    urgency: Urgency,
-) -> Result<f32, Miss<'a>> {
-    let staying = |task| host.tasks.get(task).is_some_and(|task| !task.is_stopping());
-    let starting =
-        |task| host.tasks.get(task).is_some_and(|task| survey.since(task.since) < START_UP);
-    // Not every call is seen, but a caller suffers when its dependency does.
-    let is_ill_here = urgency == Urgency::Owed
-        && view.residents().any(|(it, _)| it.job == job && !it.warming && it.budget.bad_for >= 2);
-    let is_replacing = survey.ledger.job(job).is_some_and(|owner| {
-        let mut own = host.tasks.values().filter(|task| task.job == job);
-        own.any(|task| task.revision != owner.current.revision)
-    });
-    let waits_for_it = |other| {
-        let other = survey.ledger.job(other);
-        other.is_some_and(|it| survey.ledger.dependencies(it).iter().any(|it| it.id == job))
-    };
-    let mut worst_tail = 0.0_f32;
-    for (resident, usage) in view.residents() {
-        if resident.job == job || !staying(&resident.task) {
-            continue;
-        }
-        if let Tail::Measured { recent, worst } = resident.tail
-            && (recent > MAX_RESIDENT_TAIL || worst > 1.0)
-            && (waits_for_it(resident.job) || is_ill_here && is_replacing)
-        {
-            worst_tail = worst_tail.max(recent).max(worst);
-            continue;
-        }
-        let too_early = usage.windows.saturating_mul(resident.requests) < FIRST_REQUESTS
-            && usage.windows < FIRST_WINDOWS
-            && resident.budget.state == BudgetState::Within;
-        match resident.tail {
-            Tail::Idle => {}
-            // A spike in a warm-up is of an earlier launch.
-            Tail::Measured { worst, .. }
-                if resident.warming && worst > 1.0 && urgency == Urgency::New =>
-            {
-                return Err(Miss::Spike(resident.job, worst));
-            }
-            _ if resident.warming => {}
-            Tail::Unmeasured if starting(&resident.task) => {}
-            Tail::Unmeasured => return Err(Miss::Unmeasured(resident.job)),
-            Tail::Measured { worst, .. } if too_early && worst <= 1.0 => {}
-            Tail::Measured { recent, .. } if recent > MAX_RESIDENT_TAIL => {
-                return Err(Miss::Tail(resident.job, recent));
-            }
-            Tail::Measured { worst, .. } if worst > 1.0 && urgency == Urgency::New => {
-                return Err(Miss::Spike(resident.job, worst));
-            }
-            Tail::Measured { worst, .. } => worst_tail = worst_tail.max(worst),
-        }
-    }
-    Ok(worst_tail)
 }

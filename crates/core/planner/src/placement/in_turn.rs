@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use rand::rngs::SmallRng;
 use tailbound_ledger::{
-    Change, Exclusion, Grant, Host, Intent, Job, Ledger, NoRoom, Obstacle, Standing, Task,
-    Transaction,
+    Change, Exclusion, Grant, Host, Intent, Job, JobChange, Ledger, NoRoom, Obstacle, Standing,
+    Task, Transaction,
 };
 use tailbound_model::Resources;
 
@@ -43,8 +43,10 @@ pub(super) fn grant_in_turn(
         };
         let so_far = transaction.ledger().clone();
         let (survey, host) = (survey.of(&so_far), so_far.host(host.id));
-        let granted = grant_in_place(&survey, (job, urgency), opening, (host, before))
-            .and_then(|grant| transaction.push(Change::Grant(grant)).map_err(|_| Miss::Leaving));
+        let granted =
+            grant_in_place(&survey, (job, urgency), opening, (host, before)).and_then(|grant| {
+                transaction.push(Change::Job(JobChange::Grant(grant))).map_err(|_| Miss::Leaving)
+            });
         match (granted, home) {
             (Ok(()), _) => {}
             (Err(miss), Some(_)) => stuck.push(explain(&survey, job, (opening, host, miss))),
@@ -59,8 +61,10 @@ pub(super) fn grant_in_turn(
         (hosts, no_room) = choose_hosts(&survey.of(transaction.ledger()), rng, search);
         for ((opening, before), host) in homeless.into_iter().zip(hosts) {
             let follows = before.map(Task::reference);
-            let granted =
-                transaction.push(Change::Grant(Grant { follows, ..opening.grant(job.id, host) }));
+            let granted = transaction.push(Change::Job(JobChange::Grant(Grant {
+                follows,
+                ..opening.grant(survey, (job, urgency), host)
+            })));
             debug_assert_eq!(granted, Ok(()), "the ledger refused room that the planner measured");
         }
     }
@@ -107,7 +111,7 @@ fn grant_in_place<'a>(
     Ok(Grant {
         inherits: donor.map(|donor| donor.id),
         follows: before.filter(|_| donor.is_none()).map(Task::reference),
-        ..opening.grant(job.id, (host.id, age))
+        ..opening.grant(survey, (job, urgency), (host.id, age))
     })
 }
 

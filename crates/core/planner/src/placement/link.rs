@@ -62,7 +62,7 @@ impl<'a> Survey<'a> {
                 usage.reply_bytes().filter(|_| is_same_program(template, theirs))
             })
         };
-        let anywhere = || twins(self, template).take(ASKED).find_map(of_job);
+        let anywhere = || twins(self, job.spec()).take(ASKED).find_map(of_job);
         Some(rate * own.or_else(|| of_job(job)).or_else(beside).or_else(anywhere)?)
     }
 }

@@ -1,15 +1,16 @@
 //! Turns a job's empty places into grants.
 
-use std::collections::VecDeque;
+use std::{borrow::Cow, collections::VecDeque};
 
 use rand::rngs::SmallRng;
 use tailbound_ledger::{
-    Afterwards, Change, Grant, Host, HostId, Job, Ledger, NoRoom, Obstacle, Task, TaskRef,
-    Transaction,
+    Afterwards, Change, Grant, Host, HostId, Job, JobChange, Ledger, NoRoom, Obstacle, Release,
+    Task, TaskRef, Transaction,
 };
-use tailbound_model::JobId;
 
-use super::{Query, Urgency, choose::fit_replicas, choose_hosts, in_turn::grant_in_turn};
+use super::{
+    Query, Urgency, choose::fit_replicas, choose_hosts, in_turn::grant_in_turn, neighbours::consent,
+};
 use crate::Survey;
 
 /// A new version starts one replica in this many beside the old ones.
@@ -30,10 +31,19 @@ impl Opening {
         Self { index: task.index, replaces: Some(task.reference()), reason: Some(reason) }
     }
 
-    pub(super) fn grant(&self, job: JobId, (host, measurement_age_ms): (HostId, u32)) -> Grant {
+    pub(super) fn grant(
+        &self,
+        survey: &Survey,
+        (job, urgency): (&Job, Urgency),
+        (host, measurement_age_ms): (HostId, u32),
+    ) -> Grant {
         let Self { index, replaces, reason } = self.clone();
+        let (place, need) = (survey.ledger.host(host), (job.id, job.current.cpu));
+        let consent =
+            survey.view(place).and_then(|view| consent(survey, (place, view), need, urgency).ok());
         Grant {
-            job,
+            despite: consent.unwrap_or_default().despite.into(),
+            job: job.id,
             index,
             host,
             measurement_age_ms,
@@ -56,6 +66,16 @@ pub(crate) fn grant_openings(
     if openings.is_empty() {
         return Ok(());
     }
+    if let Some(old) = job.baseline().filter(|_| openings.iter().any(|it| job.is_held(it.index))) {
+        let (held, canaries): (Vec<_>, Vec<_>) =
+            openings.iter().cloned().partition(|it| job.is_held(it.index));
+        let mut as_before = job.clone();
+        as_before.current = Release { replicas: job.current.replicas, ..old.clone() };
+        as_before.canary = None;
+        let granted = grant_openings(survey, rng, transaction, (&as_before, urgency), &held);
+        let job = &with_present_tasks(transaction, job);
+        return granted.and(grant_openings(survey, rng, transaction, (job, urgency), &canaries));
+    }
     if job.spec().stops_first() {
         return grant_in_turn(survey, rng, transaction, (job, urgency), openings);
     }
@@ -66,6 +86,13 @@ pub(crate) fn grant_openings(
         debug_assert_eq!(granted, Ok(()), "the ledger refused room that the planner measured");
     }
     no_room.map_or(Ok(()), Err)
+}
+
+/// A grant may have ended a task that waited for the same place.
+fn with_present_tasks(transaction: &Transaction, job: &Job) -> Job {
+    let mut present = job.clone();
+    present.live = transaction.ledger().job(job.id).unwrap_or(job).live.clone();
+    present
 }
 
 fn find_room(
@@ -81,8 +108,11 @@ fn find_room(
         openings.iter().filter_map(|opening| Some(opening.replaces?.host)).collect();
     let search = Query { job, count: openings.len() as u32, urgency, avoid: &avoid };
     let (hosts, no_room) = choose_hosts(survey, rng, search);
-    let grants = openings.iter().zip(hosts).map(|(opening, host)| opening.grant(job.id, host));
-    (grants.map(Change::Grant).collect(), no_room)
+    let grants = openings
+        .iter()
+        .zip(hosts)
+        .map(|(opening, host)| opening.grant(survey, (job, urgency), host));
+    (grants.map(JobChange::Grant).map(Change::Job).collect(), no_room)
 }
 
 /// Grants the opening on `host`, if a new promise could go there.
@@ -95,8 +125,8 @@ pub(crate) fn grant_on(
 ) -> bool {
     let search = Query { job, count: 1, urgency: Urgency::New, avoid: &[] };
     fit_replicas(survey, host, search).is_ok_and(|fit| {
-        let grant = opening.grant(job.id, (host.id, fit.measurement_age_ms));
-        transaction.push(Change::Grant(grant)).is_ok()
+        let grant = opening.grant(survey, (job, Urgency::New), (host.id, fit.measurement_age_ms));
+        transaction.push(Change::Job(JobChange::Grant(grant))).is_ok()
     })
 }
 
@@ -112,8 +142,23 @@ pub(crate) fn staff_version(
     job: &Job,
     urgency: Urgency,
 ) -> Result<(), NoRoom> {
+    let mut job = Cow::Borrowed(job);
+    if job.canary.is_some() {
+        let ledger = transaction.ledger();
+        let mut held = Places::new(ledger, &job).empty;
+        held.retain(|index| job.is_held(*index) && !ledger.may_stay_empty(&job, *index));
+        let held = held.into_iter().map(|index| Opening { index, replaces: None, reason: None });
+        grant_openings(survey, rng, transaction, (&job, urgency), &Vec::from_iter(held))?;
+        job = Cow::Owned(with_present_tasks(transaction, &job));
+    }
+    let job = &*job;
     let declared = transaction.ledger().clone();
-    let places = Places::new(&declared, job);
+    let mut places = Places::new(&declared, job);
+    if job.canary.is_some() {
+        // No old replica leaves before the promotion, so none has room to pass on.
+        places.empty.retain(|index| !job.is_held(*index));
+        places.spare.retain(|task| !job.awaits_promotion(task));
+    }
     let serving = places.outgoing.iter().any(|tasks| !tasks.is_empty());
     let urgency = urgency.taking_over(job, places.outgoing.iter().flatten().copied());
     let in_turn = |rng: &mut SmallRng| {
@@ -173,7 +218,7 @@ struct Places<'a> {
 impl<'a> Places<'a> {
     fn new(declared: &'a Ledger, job: &'a Job) -> Self {
         let (kept, others): (Vec<_>, Vec<_>) = declared.tasks_of(job).partition(|(task, host)| {
-            job.is_current(task) && declared.missing_label(host, job.spec()).is_none()
+            job.is_current(task) && !declared.is_misplaced(job, task, host)
         });
         let mut filled = vec![false; job.current.replicas as usize];
         kept.iter().for_each(|(task, _)| filled[task.index as usize] = true);
@@ -204,11 +249,14 @@ impl<'a> Places<'a> {
         (job, urgency): (&Job, Urgency),
         reuse: bool,
     ) -> Vec<Opening> {
-        let mut surge = self.outgoing.len().div_ceil(SURGE_DIVISOR);
+        let divisor = if job.canary.is_some() { 1 } else { SURGE_DIVISOR };
+        let mut surge = self.outgoing.len().div_ceil(divisor);
         let mut spare: VecDeque<_> = self.spare.iter().copied().collect();
         let mut donors: VecDeque<_> =
             spare.drain(..if reuse { surge.min(spare.len()) } else { 0 }).collect();
         surge -= donors.len();
+        // These may stop at once, and their heirs would then start on top of the surge.
+        let mut last_resort = VecDeque::new();
         let mut openings = Vec::new();
         for &index in &self.empty {
             let opening = Opening { index, replaces: None, reason: None };
@@ -219,16 +267,28 @@ impl<'a> Places<'a> {
             let inherited = if openings.len() < surge {
                 false
             } else if !self.outgoing[index as usize].is_empty() {
-                inherit_from(&mut donors) || reuse && inherit_from(&mut spare)
+                inherit_from(&mut donors)
+                    || inherit_from(&mut last_resort)
+                    || reuse && inherit_from(&mut spare)
             } else if reuse {
-                inherit_from(&mut spare) || inherit_from(&mut donors)
+                inherit_from(&mut spare)
+                    || inherit_from(&mut donors)
+                    || inherit_from(&mut last_resort)
             } else {
-                spare.pop_front().is_none() && inherit_from(&mut donors)
+                spare.pop_front().is_none()
+                    && (inherit_from(&mut donors) || inherit_from(&mut last_resort))
             };
             if !inherited {
                 openings.push(opening);
             }
-            donors.extend(&self.outgoing[index as usize]);
+            let outgoing = &self.outgoing[index as usize];
+            let has_fallback = outgoing.iter().any(|it| job.is_stable(it));
+            for &task in outgoing.iter().filter(|it| !job.awaits_promotion(it)) {
+                match has_fallback && job.has_given_up(task) {
+                    true => last_resort.push_back(task),
+                    false => donors.push_back(task),
+                }
+            }
         }
         openings
     }
@@ -250,13 +310,17 @@ fn inherit(
         return false;
     };
     let idle = !donor.is_ready(host) && !donor.is_stopping();
-    let grant = Grant { inherits: Some(donor.id), ..opening.grant(job.id, (donor.host, age)) };
-    let mut granted = transaction.push(Change::Grant(grant));
+    let grant =
+        Grant { inherits: Some(donor.id), ..opening.grant(&survey, heir, (donor.host, age)) };
+    let mut granted = transaction.push(Change::Job(JobChange::Grant(grant)));
     if idle {
         // Stopped now: if it became ready first, it and its heir could wait for each other.
         let reason = "outdated and not ready".into();
-        let stop =
-            Change::StopTask { task: donor.reference(), afterwards: Afterwards::Nothing, reason };
+        let stop = Change::Job(JobChange::StopTask {
+            task: donor.reference(),
+            afterwards: Afterwards::Nothing,
+            reason,
+        });
         granted = granted.and_then(|()| transaction.push(stop));
     }
     granted.is_ok()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Change, Job, Lesson, Ties, Transaction};
+use tailbound_ledger::{BatchChange, Change, Job, Lesson, Ties, Transaction};
 use tailbound_model::{Class, JobId};
 use tailbound_wire::Reliance;
 
@@ -56,5 +56,5 @@ fn reliance_of(job: &Job) -> Option<Reliance> {
 }
 
 fn teach(transaction: &mut Transaction, job: JobId, ties: Ties) {
-    step(transaction, Change::Teach(Box::new(Lesson::Ties(job, ties))));
+    step(transaction, Change::Batch(BatchChange::Teach(Box::new(Lesson::Ties(job, ties)))));
 }

@@ -3,6 +3,11 @@
 //! Each step compares what a job has with what it should have, so a step that is lost to a failover
 //! or a conflict is simply drafted again.
 
+mod advance;
+mod agenda;
+mod autoscale;
+mod bouts;
+mod canary;
 mod depend;
 mod overbooked;
 mod precedence;
@@ -13,100 +18,152 @@ mod rollout;
 mod roster;
 mod schedule;
 mod separate;
+mod shortage;
 mod sizing;
 mod slow_host;
-mod trim;
+mod turns;
+mod unverified;
 mod verdict;
 mod wish;
 
 use std::time::Duration;
 
-use tailbound_ledger::{Change, Draft, Job, Rollout, Transaction};
+use tailbound_ledger::{
+    Change, Draft, Job, JobChange, Reason, Rollout, RolloutChange, Stage, Transaction,
+};
 use tailbound_model::{JobId, Mono};
 
 use crate::{Fleet, Planner, Survey, measured::Replica};
+pub(crate) use agenda::Agenda;
+use agenda::Pace;
 use roster::Roster;
 
-/// The shortest time between two visits to one job.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
+/// A version that has yet to be shown to keep its promise is visited each second for this long.
+const LEARNING: Duration = Duration::from_secs(120);
 /// The shortest time between two rewrites of why a job is blocked, whose figures change every second.
 const REASON_INTERVAL: Duration = Duration::from_secs(10);
-/// Tasks looked at in one call: about a millisecond.
+/// Tasks looked at in one call, for each of the agenda's two lines.
 const TASKS_PER_CALL: usize = 2000;
 /// A visit to a job, or a drafted change, costs about as much as this many tasks.
 const VISIT_COST: usize = 10;
 
-/// How far the planner has come in its round of all jobs.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Sweep {
-    next: Option<JobId>,
-    began: Mono,
-}
+/// One concern of a visit. It says what is in the way if it cannot do what is needed.
+type Duty = fn(&mut Planner, &Survey, &mut Transaction, &Roster) -> Result<(), String>;
+
+/// What cannot wait for a rollout or a move to end.
+const URGENT: [Duty; 2] = [Planner::leave_slow_host, Planner::meet_surge];
+
+/// What a service with no replacement under way may need, most pressing first.
+const UPKEEP: [Duty; 5] = [
+    Planner::leave_overbooked_host,
+    Planner::leave_slow_host,
+    Planner::size,
+    |planner, survey, transaction, roster| {
+        planner.separate(survey, transaction, roster);
+        Ok(())
+    },
+    |planner, survey, transaction, roster| {
+        planner.respread(survey, transaction, roster);
+        Ok(())
+    },
+];
 
 impl Planner {
-    /// Visits the next few services and adds what they need to `draft`. Call it every 10 ms or so.
-    /// Returns the jobs that needed something.
+    /// Visits the next few jobs that are due, and adds what they need to `draft`. Call it every 10 ms
+    /// or so. Returns the jobs that needed something, in the order in which they should get it.
     pub fn reconcile(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono) -> Vec<JobId> {
-        if self.sweep.next.is_none() && now.since(self.sweep.began) >= SWEEP_INTERVAL {
-            self.sweep = Sweep { next: Some(JobId(0)), began: now };
-        }
-        let (mut cost, mut needy) = (0, Vec::new());
-        while cost < TASKS_PER_CALL
-            && let Some(next) = self.sweep.next
-        {
-            let ledger = draft.ledger();
-            let Some(job) = ledger.tended_from(next).next() else {
-                self.sweep.next = None;
-                break;
-            };
-            let id = job.id;
-            self.sweep.next = Some(JobId(id.0 + 1));
-            cost +=
-                job.live.len() + job.blocked.as_ref().map_or(0, |_| ledger.host_slots() as usize);
-            let changes = self.visit(draft, fleet, now, id);
-            cost += VISIT_COST * (1 + changes);
-            needy.extend((changes > 0).then_some(id));
+        self.agenda.follow(&Survey { ledger: draft.ledger(), fleet, now });
+        let mut needy = Vec::new();
+        for is_short in [true, false] {
+            let mut cost = 0;
+            while cost < TASKS_PER_CALL {
+                let survey = Survey { ledger: draft.ledger(), fleet, now };
+                let next = if is_short {
+                    self.agenda.next_short()
+                } else {
+                    self.agenda.next_other(&survey)
+                };
+                let Some(id) = next else { break };
+                let Some(job) = survey.ledger.job(id) else { continue };
+                let searched = job.blocked.as_ref().map_or(0, |_| survey.ledger.host_slots());
+                cost += job.live.len() + searched as usize;
+                let (changes, pace) = self.attend(draft, fleet, now, id);
+                self.agenda.note_visit(id, now, pace, changes);
+                cost += VISIT_COST * (1 + changes);
+                needy.extend((changes > 0).then_some(id));
+            }
         }
         needy
     }
 
     /// Adds what one service or schedule needs to `draft`, and returns the number of changes.
     pub fn visit(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono, id: JobId) -> usize {
+        self.attend(draft, fleet, now, id).0
+    }
+
+    fn attend(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono, id: JobId) -> (usize, Pace) {
         let survey = Survey { ledger: draft.ledger(), fleet, now };
         let Some(job) = survey.ledger.tended_from(id).next().filter(|job| job.id == id) else {
-            return 0;
+            return (0, Pace::Resting);
         };
         let mut transaction = Transaction::new(survey.ledger);
-        self.tend(&survey, &mut transaction, job);
+        let pace = if job.spec().shape.is_batch() {
+            schedule::start_due_run(&survey, &mut transaction, job);
+            Pace::Active
+        } else {
+            let roster = Roster::new(&survey, job);
+            self.tend(&survey, &mut transaction, &roster);
+            canary::record_evidence(&survey, &mut transaction, job);
+            roster.record_bouts(&survey, &mut transaction);
+            pace_of(&survey, &roster)
+        };
         let command = transaction.finish(None);
         let changes = command.changes.len();
-        if changes > 0 {
-            draft.push(command);
+        if changes == 0 {
+            return (0, pace);
         }
-        changes
+        draft.push(command);
+        // The draft may never commit.
+        (changes, Pace::Active)
     }
 
     /// Takes the first step that has anything to do; the next visit sees its result.
-    fn tend(&mut self, survey: &Survey, transaction: &mut Transaction, job: &Job) {
-        if job.spec().shape.is_batch() {
-            return schedule::start_due_run(survey, transaction, job);
-        }
-        let roster = Roster::new(survey, job);
-        let mut no_way_back = None;
+    fn tend(&mut self, survey: &Survey, transaction: &mut Transaction, roster: &Roster) {
+        let job = roster.job;
+        let mut stuck = None;
         if rollout::is_to_be_undone(survey, job) {
-            no_way_back = self.undo(survey, transaction, &roster);
-        } else if !self.prove(survey, transaction, &roster) {
-            self.steer_rollout(survey, transaction, &roster);
+            stuck = self.undo(survey, transaction, roster);
+        } else if !self.prove(survey, transaction, roster) {
+            self.steer_rollout(survey, transaction, roster);
         }
         if transaction.is_empty() {
-            roster.record_proofs(survey, transaction);
-            roster.forgo_unplaced(survey, transaction);
-            roster.trim(survey, transaction);
+            stuck = stuck.or(self.promote_if_good(survey, transaction, roster).err());
         }
-        if !transaction.is_empty() || !job.class().is_committed() {
+        if transaction.is_empty() {
+            roster.lend_places(survey, transaction);
+        }
+        if !transaction.is_empty() {
             return;
         }
-        let mut blocked = self.replace_missing(survey, transaction, &roster).err();
+        roster.record_proofs(survey, transaction);
+        roster.stop_surplus(survey, transaction);
+        if transaction.is_empty() && job.class().is_committed() {
+            let blocked = self.provide(survey, transaction, roster);
+            depend::tie(survey, transaction, job);
+            say_blocked(survey, transaction, job, stuck.or(blocked));
+        }
+        roster.track_replacements(survey, transaction);
+    }
+
+    /// Gets a committed service the room that it lacks, or says why it cannot have it.
+    fn provide(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+    ) -> Option<String> {
+        let job = roster.job;
+        let mut blocked = self.replace_missing(survey, transaction, roster).err();
         // A replica that is missing matters more than a rollback that may never come.
         let keeps_room =
             |it: &Replica| it.task.charge != it.task.size && it.host.can_bequeath(it.task);
@@ -115,36 +172,57 @@ impl Planner {
             && job.rollout == Rollout::Rolling
             && roster.filled().any(keeps_room)
         {
-            return step(transaction, Change::FreeKeptRoom(job.id));
+            step(transaction, Change::Rollout(RolloutChange::FreeKeptRoom(job.id)));
+            return job.blocked.clone();
         }
-        if blocked.is_none() && transaction.is_empty() && roster.is_settled() {
-            blocked = self.leave_overbooked_host(survey, transaction, &roster).err();
-            if transaction.is_empty() {
-                blocked = blocked.or(self.leave_slow_host(survey, transaction, &roster).err());
-            }
-            if transaction.is_empty() {
-                blocked = self.size(survey, transaction, &roster).err().or(blocked);
-            }
-            if transaction.is_empty() {
-                self.separate(survey, transaction, &roster);
-            }
-            if transaction.is_empty() {
-                self.respread(survey, transaction, &roster);
+        let duties = match roster.is_settled() {
+            true => &UPKEEP[..],
+            false if roster.only_awaits_promotion() => &canary::UPKEEP,
+            false if rollout::is_to_be_undone(survey, job) => &[],
+            false => &URGENT,
+        };
+        if blocked.is_none() {
+            for duty in duties {
+                if transaction.is_empty() {
+                    blocked = duty(self, survey, transaction, roster).err().or(blocked);
+                }
             }
         }
         if transaction.is_empty() {
-            let serving: Vec<_> = roster.filled().filter(|replica| replica.is_ready()).collect();
+            let serving: Vec<_> = roster.newest().filter(|replica| replica.is_ready()).collect();
             survey.learn(job, &serving).into_iter().for_each(|change| step(transaction, change));
         }
-        depend::tie(survey, transaction, job);
-        say_blocked(survey, transaction, job, no_way_back.or(blocked));
+        blocked
+    }
+}
+
+fn pace_of(survey: &Survey, roster: &Roster) -> Pace {
+    let job = roster.job;
+    let is_unproven =
+        job.spec().template.promise.is_some() && job.vouched != Some(job.current.version);
+    let mut replacements = survey.ledger.replacements(job);
+    // A stand-in waits for nothing but a change in the ledger.
+    let is_replacing =
+        replacements.any(|(_, it)| (it.reason, it.stage) != (Reason::Silent, Stage::Serving));
+    let is_ailing =
+        |it: &Replica| survey.ledger.track(it.task).bouts.is_on || it.host.sickness().is_some();
+    if is_replacing
+        || roster.filled().any(is_ailing)
+        || !roster.is_settled()
+        || !roster.is_staffed()
+    {
+        Pace::Active
+    } else if job.blocked.is_some() || is_unproven && survey.since(job.declared) < LEARNING {
+        Pace::Learning
+    } else {
+        Pace::Resting
     }
 }
 
 fn say_blocked(survey: &Survey, transaction: &mut Transaction, job: &Job, reason: Option<String>) {
     let outdated = reason != job.blocked && survey.since(job.blocked_at) >= REASON_INTERVAL;
     if outdated || reason.is_some() != job.blocked.is_some() {
-        step(transaction, Change::Block { job: job.id, reason });
+        step(transaction, Change::Job(JobChange::Block { job: job.id, reason }));
     }
 }
 

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Change, Host, Job, Rollout, Task, Transaction};
+use tailbound_ledger::{Change, Host, Job, JobChange, Rollout, Task, Transaction};
 use tailbound_model::Millicores;
 
 use super::wish::Wish;
@@ -52,11 +52,8 @@ fn with_precedence(
     if job.rollout != Rollout::Complete || !survey.is_pressed(replica) {
         return None;
     }
-    let resize = |task: &Task, cpu, reason| Change::Resize {
-        task: task.reference(),
-        cpu,
-        measurement_age_ms,
-        reason,
+    let resize = |task: &Task, cpu, reason| {
+        Change::Job(JobChange::Resize { task: task.reference(), cpu, measurement_age_ms, reason })
     };
     let comes_after = |task: &Task| task.job > job.id || job.vouched.is_some();
     let others = host.tasks.values().filter(|task| comes_after(task) && host.can_bequeath(task));
@@ -79,7 +76,7 @@ fn with_precedence(
              host, or stop other committed work",
             task.id,
             host.name(),
-            job.name(),
+            survey.job_name(job.id),
         );
         trial.push(resize(task, ASIDE, reason)).ok()?;
     }

@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tailbound_ledger::{Afterwards, Change, Job, Rollout, Standing, Transaction, Trial};
+use tailbound_ledger::{
+    Afterwards, Change, Job, JobChange, Rollout, RolloutChange, Standing, Transaction, Trial,
+};
 use tailbound_model::{Origin, Profile, Shape, grouped};
 use tailbound_wire::{TestEnd, TestResult};
 
@@ -27,11 +29,11 @@ impl Planner {
     ) -> bool {
         let (job, version) = (roster.job, roster.job.current.version);
         // A first version that has failed is tested all the same, if it comes up after all.
-        let is_first = job.stable.is_none() && !roster.has_outdated();
+        let is_first = job.stable().is_none() && !roster.has_outdated();
         if !job.current.untested || job.rollout == Rollout::Failed && !is_first {
             return false;
         }
-        let present = || roster.filled().filter(|it| it.host.standing == Standing::Present);
+        let present = || roster.newest().filter(|it| it.host.standing == Standing::Present);
         let under_test = present().find_map(|it| match it.task.trial.as_ref()? {
             Trial::Waiting => None,
             trial => Some((it, trial)),
@@ -55,15 +57,18 @@ impl Planner {
                 // The host with the most room gives the most telling test.
                 let ready = present().filter(|it| it.task.passes_checks(it.host));
                 let Some(chosen) = ready.max_by_key(|it| it.host.free().cpu) else { return false };
-                step(transaction, Change::Drive(chosen.task.reference()));
+                step(transaction, Change::Rollout(RolloutChange::Drive(chosen.task.reference())));
                 None
             }
         };
         if failure.is_some() {
-            step(transaction, Change::Settle { job: job.id, version, failure });
+            step(
+                transaction,
+                Change::Rollout(RolloutChange::Settle { job: job.id, version, failure }),
+            );
             if is_first {
                 // It has nothing to go back to, and must not keep room for a promise that was not made.
-                step(transaction, Change::StopJob(job.id));
+                step(transaction, Change::Job(JobChange::StopJob(job.id)));
             }
         }
         true
@@ -94,11 +99,16 @@ impl Planner {
         let profile = Arc::new(if result.profile.points.is_empty() { known } else { tested });
         step(
             transaction,
-            Change::Learn { job: job.id, version, profile: profile.clone(), vouch: false },
+            Change::Job(JobChange::Learn {
+                job: job.id,
+                version,
+                profile: profile.clone(),
+                vouch: false,
+            }),
         );
 
         let model = Model::new(&profile, promise);
-        let cores = Survey::least_host(roster.filled());
+        let cores = Survey::least_host(roster.newest());
         let (each, mut replicas) = (model.rate(cores), job.current.replicas);
         let mut serving = Losses::survivors_for_a_deploy(survey.ledger, job);
         // A test that ended for want of room found no miss, and may still rule the rate out.
@@ -108,10 +118,8 @@ impl Planner {
                 profile.points.iter().rfind(|point| point.held).map_or(0.0, |point| point.rate);
             // Hosts that are out for now must not keep an accepted promise from being deployed.
             let with_all = survey.survivors_with_all_back(spec, replicas);
-            let is_accepted = job
-                .stable
-                .as_ref()
-                .is_some_and(|it| it.spec.template.promise.as_ref() == Some(promise));
+            let is_accepted =
+                job.stable().is_some_and(|it| it.spec.template.promise.as_ref() == Some(promise));
             match enough.filter(|count| count <= max_replicas) {
                 Some(count) if count > replicas => {
                     (replicas, serving) = (count, survey.survivors(spec, count));
@@ -127,19 +135,23 @@ impl Planner {
         let mut trial = transaction.clone();
         let duty = even_rate(promise, serving);
         if let Some(cores) = model.cores(duty) {
-            let worth = roster.filled().map(|it| Survey::worth(it.host)).fold(1.0, f32::min);
+            let worth = roster.newest().map(|it| Survey::worth(it.host)).fold(1.0, f32::min);
             let cpu = reservation(spec, cores.high / worth);
             let reason = format!(
                 "in its load test, {} requests a second would take {:.2} cores, so a replica needs {cpu}",
                 grouped(duty as u64),
                 cores.high
             );
-            step(&mut trial, Change::Size { job: job.id, cpu, replicas, reason: reason.clone() });
+            survey.ledger.check_size(job, cpu, replicas).map_err(|it| format!("{reason}; {it}"))?;
+            step(
+                &mut trial,
+                Change::Job(JobChange::Size { job: job.id, cpu, replicas, reason: reason.clone() }),
+            );
             self.make_room(survey, &mut trial, roster, &reason).map_err(|obstacle| {
                 format!("there is no room for its promise: {obstacle} {NO_ROOM}")
             })?;
         }
-        step(&mut trial, Change::Publish { job: job.id, version });
+        step(&mut trial, Change::Rollout(RolloutChange::Publish { job: job.id, version }));
         *transaction = trial;
         Ok(())
     }
@@ -157,7 +169,7 @@ impl Planner {
         };
         let mut openings = Vec::new();
         // One that waits for its predecessor's room is resized once it runs.
-        for replica in roster.filled().filter(|it| it.host.can_bequeath(it.task)) {
+        for replica in roster.newest().filter(|it| it.host.can_bequeath(it.task)) {
             let (task, cpu) = (replica.task, job.current.cpu);
             let mut trial = transaction.clone();
             let fits = resize(survey, &mut trial, &job, task, cpu, reason).is_ok() && {
@@ -185,7 +197,7 @@ impl Planner {
         for task in leaving {
             let (afterwards, reason) =
                 (Afterwards::Nothing, format!("its host cannot give {size}"));
-            step(transaction, Change::StopTask { task, afterwards, reason });
+            step(transaction, Change::Job(JobChange::StopTask { task, afterwards, reason }));
         }
         Ok(())
     }

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tailbound_ledger::{Change, Host, Transaction};
-use tailbound_model::JobName;
+use tailbound_ledger::{Change, Host, HostChange, Reason, Transaction};
+use tailbound_model::JobKey;
 
 use super::{
     rollout::is_to_be_undone,
-    roster::{Roster, Surplus},
+    roster::{Roster, explain},
 };
 use crate::{
     Planner, Survey,
@@ -33,9 +33,9 @@ impl Planner {
             let before =
                 roster.surplus.iter().rev().find(|(replica, _)| replica.task.index == index);
             let reason = before.map_or("its place was empty".into(), |(replica, cause)| {
-                format!("replaces task {}: {}", replica.task.id, cause.explain(replica))
+                format!("replaces task {}: {}", replica.task.id, explain(*cause, replica))
             });
-            let declined = before.filter(|(_, cause)| *cause == Surplus::Declined);
+            let declined = before.filter(|(_, cause)| *cause == Reason::Declined);
             let replaces = declined.map(|(replica, _)| replica.task.reference());
             Opening { index, replaces, reason: Some(reason) }
         });
@@ -47,7 +47,7 @@ impl Planner {
 
 impl Survey<'_> {
     /// The services that hold up the drain of `host`, or would, with the reasons.
-    pub fn drain_blockers(&self, host: &Host) -> Vec<(JobName, String)> {
+    pub fn drain_blockers(&self, host: &Host) -> Vec<(JobKey, String)> {
         let mut blockers: BTreeMap<_, _> = self.immovable(host).into_iter().collect();
         let owing: BTreeMap<_, _> =
             self.ledger.owed_to(host).map(|(job, _)| (job.id, job)).collect();
@@ -60,9 +60,12 @@ impl Survey<'_> {
     }
 
     /// The services on `host` that have nowhere else to go right now.
-    fn immovable(&self, host: &Host) -> Vec<(JobName, String)> {
+    fn immovable(&self, host: &Host) -> Vec<(JobKey, String)> {
         let mut trial = Transaction::new(self.ledger);
-        if trial.push(Change::SetDraining { host: host.id, draining: true }).is_err() {
+        if trial
+            .push(Change::Host(HostChange::SetDraining { host: host.id, draining: true }))
+            .is_err()
+        {
             return Vec::new();
         }
         let draining = trial.ledger().clone();

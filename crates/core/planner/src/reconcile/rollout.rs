@@ -1,14 +1,17 @@
 //! Decides when a version has rolled out, or has failed and is undone.
 
-use tailbound_ledger::{Afterwards, Change, Intent, Job, Release, Rollout, Transaction};
+use tailbound_ledger::{
+    Afterwards, Change, Intent, Job, JobChange, Reason, Release, Rollout, RolloutChange,
+    Transaction,
+};
 
 use super::{
-    roster::{Roster, Surplus},
+    roster::Roster,
     step,
     verdict::{DEADLINE, Verdict, deadline, is_heard, is_new_program},
 };
 use crate::{
-    Planner, Survey,
+    CanaryState, Planner, Survey,
     measured::Replica,
     placement::{Opening, Urgency, grant_openings},
 };
@@ -21,8 +24,13 @@ impl Planner {
         roster: &Roster,
     ) {
         let job = roster.job;
-        let settle =
-            |failure| Change::Settle { job: job.id, version: job.current.version, failure };
+        let settle = |failure| {
+            Change::Rollout(RolloutChange::Settle {
+                job: job.id,
+                version: job.current.version,
+                failure,
+            })
+        };
         let failure = match job.rollout {
             Rollout::Complete => late_failure(survey, roster).or_else(|| {
                 self.retry_replacement(survey, transaction, roster);
@@ -30,13 +38,17 @@ impl Planner {
             }),
             _ if roster.is_rolled_out(survey) => return step(transaction, settle(None)),
             Rollout::Rolling | Rollout::RollingBack => {
-                self.find_failure(survey, transaction, roster).or_else(|| unplaced(survey, roster))
+                let worse = survey.canary_verdict(job).filter(|it| it.state == CanaryState::Worse);
+                let failure = worse.map(|it| it.reason);
+                failure
+                    .or_else(|| self.find_failure(survey, transaction, roster))
+                    .or_else(|| unplaced(survey, roster))
             }
             Rollout::Failed => None,
         };
         if let Some(evidence) = failure {
             let mut outgoing = roster.outgoing();
-            let kept = outgoing.find(|(it, cause)| *cause == Surplus::ScaledDown && it.is_ready());
+            let kept = outgoing.find(|(it, cause)| *cause == Reason::ScaledDown && it.is_ready());
             let advice = kept.map(|(Replica { task, host, .. }, _)| {
                 format!(
                     "; task {} serves in its stead, and if that must end first, drain {}",
@@ -56,7 +68,12 @@ impl Planner {
         roster: &Roster,
     ) -> Option<String> {
         let job = roster.job;
-        let refusal = match self.roll_back(survey, job) {
+        // Replicas that were added during a canary run the old program, so they are no part of its failure.
+        let returned = match job.baseline() {
+            Some(old) => self.return_with_count(survey, job, old),
+            None => self.return_to(survey, job.stable()?),
+        };
+        let refusal = match returned {
             Ok(changes) => {
                 changes.into_iter().for_each(|change| step(transaction, change));
                 return None;
@@ -72,7 +89,11 @@ impl Planner {
                 let (task, reason) = (failed.task.reference(), "its version failed".into());
                 step(
                     transaction,
-                    Change::StopTask { task, afterwards: Afterwards::Nothing, reason },
+                    Change::Job(JobChange::StopTask {
+                        task,
+                        afterwards: Afterwards::Nothing,
+                        reason,
+                    }),
                 );
             }
         }
@@ -91,8 +112,10 @@ impl Planner {
         // Replicas that a good version started get until the deadline to recover from a mishap.
         let all = is_new_program(job) || survey.since(job.declared) > deadline(job);
         let started =
-            roster.filled().chain(roster.stand_ins()).filter(|Replica { task, .. }| {
-                task.intent == Intent::Run && (all || task.assigned_index >= job.declared_index)
+            roster.filled().chain(roster.lingering()).filter(|Replica { task, .. }| {
+                task.intent == Intent::Run
+                    && !job.is_held(task.index)
+                    && (all || task.assigned_index >= job.declared_index)
             });
         let started: Vec<_> = started.collect();
         let mut failures = started.iter().filter_map(|it| failure(survey, roster, it));
@@ -159,7 +182,7 @@ fn has_a_host(survey: &Survey, release: &Release) -> bool {
 
 /// Whether there is a good version whose replicas the present one replaces.
 fn has_a_way_back(survey: &Survey, job: &Job) -> bool {
-    job.stable.as_ref().is_some_and(|stable| {
+    job.stable().is_some_and(|stable| {
         job.current.runs_otherwise_than(stable)
             && (is_new_program(job) || has_a_host(survey, stable))
     })
@@ -182,14 +205,17 @@ fn late_failure(survey: &Survey, roster: &Roster) -> Option<String> {
 
 /// The evidence that a best-effort version finds no host for a replica that the last one had.
 fn unplaced(survey: &Survey, roster: &Roster) -> Option<String> {
-    let (job, had) = (roster.job, roster.job.stable.as_ref()?.replicas);
-    let waiting = job.queue().find(|it| it.index < had).filter(|_| has_a_way_back(survey, job))?;
+    let (job, had) = (roster.job, roster.job.stable()?.replicas);
+    let waiting = job
+        .queue()
+        .find(|it| it.index < had && !job.is_held(it.index))
+        .filter(|_| has_a_way_back(survey, job))?;
     let vacated = survey.ledger.course(job).vacated;
     let stirred = roster.filled().map(|it| it.task.since).fold(job.declared.max(vacated), Ord::max);
     let mut replicas = roster.filled().chain(roster.outgoing().map(|(it, _)| it));
     // Otherwise the last good version would fare no better.
     let is_to_blame = roster.outgoing().next().is_some()
-        || roster.filled().next().is_none() && has_a_host(survey, job.stable.as_ref()?);
+        || roster.filled().next().is_none() && has_a_host(survey, job.stable()?);
     let is_stuck = survey.since(stirred) > DEADLINE
         && is_to_blame
         && !roster.awaits_an_end(survey)

@@ -2,7 +2,7 @@
 
 use chrono::DateTime;
 use croner::Cron;
-use tailbound_ledger::{Change, Job, Transaction};
+use tailbound_ledger::{BatchChange, Change, Job, Transaction};
 use tailbound_model::UnixMillis;
 
 use super::step;
@@ -28,11 +28,26 @@ impl Survey<'_> {
 /// Starts one run if the schedule has come due since the last, once that one is over. Times that
 /// were missed meanwhile, or while the cluster had no leader, add no further runs.
 pub(super) fn start_due_run(survey: &Survey, transaction: &mut Transaction, job: &Job) {
+    let is_due = |job: &Job| {
+        !job.stopped && survey.next_run(job).is_some_and(|due| due <= survey.ledger.stamp().wall)
+    };
+    // Their runs of this time come first, or this one would follow those of the last.
+    let mut predecessors =
+        job.spec().predecessors().filter_map(|it| survey.ledger.job_named(it.as_str()));
     // Until it hears a relay, a server knows only its own clock, and no host could start the run.
     if !survey.fleet.is_empty()
         && job.is_idle()
-        && survey.next_run(job).is_some_and(|due| due <= survey.ledger.stamp().wall)
+        && survey.ledger.check_team_queue(job.name().team(), job.current.replicas, 0).is_ok()
+        && is_due(job)
+        && !predecessors.any(is_due)
     {
-        step(transaction, Change::Run { job: job.id, scheduled: true });
+        step(
+            transaction,
+            Change::Batch(BatchChange::Run {
+                job: job.id,
+                scheduled: true,
+                terms: Default::default(),
+            }),
+        );
     }
 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Change, Job, Transaction};
-use tailbound_model::{Millicores, Shape, counted};
+use tailbound_ledger::{Change, Job, JobChange, Transaction};
+use tailbound_model::{Millicores, counted};
 
 use super::{
+    autoscale::max_replicas,
     precedence::{is_set_aside, take_precedence},
     roster::Roster,
     step,
@@ -14,23 +15,32 @@ use super::{
 use crate::{
     Planner, Survey,
     admit::resize,
-    assess::describe,
     capacity::{Losses, Model, Range, even_rate},
     measured::Replica,
     placement::{Opening, USE_TOLERANCE, Urgency, grant_openings},
 };
 
 /// The time for traffic to shift after a replica is added or moved.
-const CHANGE_INTERVAL: Duration = Duration::from_secs(20);
-/// A breach of this many windows has outlasted its host's controller.
-const BACKLOG_WINDOWS: u8 = 16;
-/// Traffic this many times a rate that has held is more than that, beyond chance.
-const NEW_RATE: f32 = 1.05;
+pub(super) const CHANGE_INTERVAL: Duration = Duration::from_secs(20);
 
 impl Planner {
+    /// Gives the job the size and the number of replicas that it needs, or says why it cannot have them.
+    pub(super) fn size(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+    ) -> Result<(), String> {
+        let reserved = self.reserve_cpu(survey, transaction, roster);
+        if !transaction.is_empty() {
+            return reserved;
+        }
+        reserved.and(self.autoscale(survey, transaction, roster))
+    }
+
     /// Resizes replicas in place, else moves one, else adds one, else takes the room of newer
     /// services. Says so if none of that is possible.
-    pub(super) fn size(
+    fn reserve_cpu(
         &mut self,
         survey: &Survey,
         transaction: &mut Transaction,
@@ -49,7 +59,7 @@ impl Planner {
             return Ok(());
         }
         let Some(model) = model else {
-            return self.relieve(survey, transaction, roster, backlog(survey, roster));
+            return Ok(());
         };
         let used =
             |replica: &Replica| replica.measured.map_or(0.0, |(_, usage)| usage.recent.cores);
@@ -62,7 +72,13 @@ impl Planner {
             let is_warm = replica.measured.is_some_and(|(_, usage)| usage.cold() <= 1.0);
             let excess = Some(used(replica) / mean_use).filter(|it| is_warm && *it > USE_TOLERANCE);
             let [low, high] = [low, high].map(|cores| cores * excess.unwrap_or(1.0));
-            wish(survey, (job, model), replica, (rate, Range { low, high }))
+            // It gets room for background work where that is free. More replicas would not share it.
+            let vouched = replica.measured.filter(|_| job.vouched == Some(job.current.version));
+            let background = vouched.filter(|_| excess.is_none()).map_or(0.0, |(_, usage)| {
+                let cores = usage.recent.cores * survey.present_worth(replica.host);
+                model.background(usage.recent.rate, usage.recent.mean, cores)
+            });
+            wish(survey, (job, model), replica, (rate, Range { low, high: high + background }))
         });
         let unmet: Vec<_> = wishes
             .filter_map(|wish| {
@@ -83,7 +99,9 @@ impl Planner {
             let reason = format!("{}; {obstacle}", wish.reason);
             let moved = Opening::moving(wish.replica.task, reason.clone());
             if is_quiet(survey, roster)
-                && (self.grow(survey, transaction, job, (wish.cpu, job.current.replicas), moved)
+                && (self
+                    .grow(survey, transaction, job, (wish.cpu, job.current.replicas), &[moved])
+                    .is_ok()
                     || self.add_replica_for(survey, transaction, job, wish.cpu, &reason))
             {
                 return Ok(());
@@ -95,35 +113,7 @@ impl Planner {
             }
             return Err(reason);
         }
-        // More cores do not lift these limits, and more replicas do.
-        let ceiling = model.ceiling(f32::INFINITY);
-        let is_at_limit = |replica: &&Replica| replica.is_breaching() && replica.is_saturated();
-        let reason = ceiling.filter(|(most, _)| duty > *most).map(|(_, limit)| {
-            format!("a replica may have to serve {duty:.0} requests a second, and {limit}")
-        });
-        let reason = reason.or_else(|| roster.filled().find(is_at_limit).map(describe));
-        self.relieve(survey, transaction, roster, reason.or_else(|| backlog(survey, roster)))
-    }
-
-    /// Adds a replica if there is a `reason`. Says so if it cannot.
-    fn relieve(
-        &mut self,
-        survey: &Survey,
-        transaction: &mut Transaction,
-        roster: &Roster,
-        reason: Option<String>,
-    ) -> Result<(), String> {
-        let job = roster.job;
-        let Some(reason) = reason.filter(|_| is_quiet(survey, roster)) else { return Ok(()) };
-        if self.add_replica(survey, transaction, job, job.current.cpu, &reason) {
-            return Ok(());
-        }
-        Err(match job.spec().shape {
-            Shape::Service { max_replicas, .. } if job.current.replicas < max_replicas => {
-                format!("{reason}; no host has room for another replica")
-            }
-            _ => format!("{reason}; raise `max_replicas` if more replicas would help"),
-        })
+        Ok(())
     }
 
     /// Adds a replica to a job whose present ones `need` more than they can have. It is sized for its
@@ -136,69 +126,44 @@ impl Planner {
         need: Millicores,
         reason: &str,
     ) -> bool {
-        let Shape::Service { max_replicas, .. } = job.spec().shape else { return false };
         let replicas = job.current.replicas;
-        [replicas + 1, max_replicas].into_iter().any(|count| {
+        [replicas + 1, max_replicas(job)].into_iter().any(|count| {
             let part =
                 Millicores::from_cores(need.cores() * f64::from(replicas) / f64::from(count));
-            self.add_replica(survey, transaction, job, part.max(job.spec().cpu), reason)
+            self.add_replicas(
+                survey,
+                transaction,
+                job,
+                (part.max(job.spec().cpu), replicas + 1),
+                reason,
+            )
         })
     }
 
-    fn add_replica(
-        &mut self,
-        survey: &Survey,
-        transaction: &mut Transaction,
-        job: &Job,
-        cpu: Millicores,
-        reason: &str,
-    ) -> bool {
-        let index = job.current.replicas;
-        let opening = Opening { index, replaces: None, reason: Some(reason.into()) };
-        matches!(job.spec().shape, Shape::Service { max_replicas, .. } if index < max_replicas)
-            && self.grow(survey, transaction, job, (cpu, index + 1), opening)
-    }
-
-    /// Changes the job's size and fills `opening` at that size, or does neither.
-    fn grow(
+    /// Changes the job's size and fills the `openings` at that size. Or it does neither, and says how many might fit.
+    pub(super) fn grow(
         &mut self,
         survey: &Survey,
         transaction: &mut Transaction,
         job: &Job,
         (cpu, replicas): (Millicores, u32),
-        opening: Opening,
-    ) -> bool {
+        openings: &[Opening],
+    ) -> Result<(), u32> {
         let mut trial = transaction.clone();
-        let evidence = opening.reason.as_deref().unwrap_or_default();
+        let evidence = openings[0].reason.as_deref().unwrap_or_default();
         let reason = format!("{} of {cpu}: {evidence}", counted(replicas, "replica"));
-        step(&mut trial, Change::Size { job: job.id, cpu, replicas, reason });
-        let Some(grown) = trial.ledger().job(job.id).cloned() else { return false };
-        let granted =
-            grant_openings(survey, &mut self.rng, &mut trial, (&grown, Urgency::Owed), &[opening]);
-        granted.map(|()| *transaction = trial).is_ok()
+        let size = JobChange::Size { job: job.id, cpu, replicas, reason };
+        trial.push(Change::Job(size)).map_err(|_| openings.len() as u32 / 2)?;
+        let grown = trial.ledger().job(job.id).cloned().ok_or(0_u32)?;
+        grant_openings(survey, &mut self.rng, &mut trial, (&grown, Urgency::Owed), openings)
+            .map_err(|no_room| no_room.fitting)?;
+        *transaction = trial;
+        Ok(())
     }
 }
 
-fn is_quiet(survey: &Survey, roster: &Roster) -> bool {
+pub(super) fn is_quiet(survey: &Survey, roster: &Roster) -> bool {
     roster.filled().all(|replica| survey.since(replica.task.assigned) >= CHANGE_INTERVAL)
-}
-
-/// Says so if requests pile up at most replicas, at a rate that has never held. Workers that wait use
-/// no CPU, so nothing else tells them from a slow dependency, and only another replica can.
-fn backlog(survey: &Survey, roster: &Roster) -> Option<String> {
-    let proof = survey.model(roster.job).and_then(|model| model.proof(f32::INFINITY));
-    let is_swamped = |replica: &&Replica| {
-        replica.measured.is_some_and(|(_, usage)| {
-            let (rate, in_progress) = (usage.recent.rate, usage.recent.rate * usage.recent.mean);
-            usage.breach.lasted >= BACKLOG_WINDOWS
-                && in_progress >= 1.0
-                && proof.is_none_or(|proof| rate > NEW_RATE * proof.rate)
-        }) && !survey.is_pressed(replica)
-    };
-    let swamped = Vec::from_iter(roster.filled().filter(is_swamped));
-    (2 * swamped.len() > roster.filled().count()).then(|| {
-        format!("requests pile up at a rate that has never held: {}", describe(swamped[0]))
-    })
 }
 
 /// Gives a service that has had too little traffic to be sized what another job of its program has shown.
@@ -217,12 +182,19 @@ fn follow_twin(survey: &Survey, transaction: &mut Transaction, job: &Job, duty: 
     }
     step(
         transaction,
-        Change::Learn { job: job.id, version, profile: profile.into(), vouch: false },
+        Change::Job(JobChange::Learn {
+            job: job.id,
+            version,
+            profile: profile.into(),
+            vouch: false,
+        }),
     );
-    if let Some(reason) = start.evidence {
-        let (cpu, replicas) = (start.sizes[0], job.current.replicas);
+    let (cpu, replicas) = (start.sizes[0], job.current.replicas);
+    if let Some(reason) = start.evidence
+        && survey.ledger.check_size(job, cpu, replicas).is_ok()
+    {
         let reason = format!("replicas reserve {cpu} until they are measured. {reason}");
-        step(transaction, Change::Size { job: job.id, cpu, replicas, reason });
+        step(transaction, Change::Job(JobChange::Size { job: job.id, cpu, replicas, reason }));
     }
 }
 
@@ -233,11 +205,18 @@ fn follow_replicas(transaction: &mut Transaction, job: &Job) {
     let tasks = tasks.filter(|(task, _)| job.is_current(task) && !is_set_aside(task));
     let mut sizes: Vec<_> = tasks.map(|(task, _)| task.size.cpu).collect();
     sizes.sort_unstable();
-    if let Some(&cpu) = sizes.get(sizes.len() / 2).filter(|cpu| **cpu != job.current.cpu) {
+    if let Some(&cpu) = sizes.get(sizes.len() / 2).filter(|cpu| **cpu != job.current.cpu)
+        && transaction.ledger().check_size(resized, cpu, job.current.replicas).is_ok()
+    {
         let reason = format!("new replicas reserve {cpu}, the median of the measured ones");
         step(
             transaction,
-            Change::Size { job: job.id, cpu, replicas: job.current.replicas, reason },
+            Change::Job(JobChange::Size {
+                job: job.id,
+                cpu,
+                replicas: job.current.replicas,
+                reason,
+            }),
         );
     }
 }

@@ -1,12 +1,14 @@
-//! Replaces a replica whose host has turned slow for reasons that the cluster does not control.
+//! Finds the replicas that should leave their hosts: all on a sick host, and one that is slow by itself.
 
 use tailbound_ledger::{Job, Transaction};
-use tailbound_wire::{BudgetState, Ground};
+use tailbound_model::Class;
+use tailbound_wire::Ground;
 
 use super::{roster::Roster, separate::MOVE_INTERVAL};
 use crate::{
     Planner, Survey,
     assess::describe,
+    health::{is_batch_cleared, most},
     measured::{Breach, Replica},
     placement::{Opening, Urgency, grant_openings},
 };
@@ -17,47 +19,69 @@ const SLOW_WINDOWS: u8 = 10;
 const FITFUL_WINDOWS: u8 = 40;
 /// After this many they are the host's, if the replica once held there without them.
 const LASTING_FITS: u8 = 60;
-/// A replica with this many times any traffic that has held may be slow on any host.
-const UNEVEN: f32 = 1.5;
-/// A host that is this sure of a best-effort culprit gets this many windows to deal with it. It has
-/// frozen every job by then, and the cap may be one from an earlier quarrel.
+/// A short freeze does not tell who causes stalls. A host that is this sure of a best-effort culprit does.
 const SUSPECT: f32 = 0.5;
-const SUSPECT_WINDOWS: u8 = 16;
+const IMMOVABLE: &str = "it cannot be replaced while it runs";
 
 impl Planner {
-    /// Moves one replica that stays in breach while its peers are well, replacement first, or says
-    /// why it stays.
+    /// Moves the replicas that should leave their hosts, replacement first, or says why they stay.
     pub(super) fn leave_slow_host(
         &mut self,
         survey: &Survey,
         transaction: &mut Transaction,
         roster: &Roster,
     ) -> Result<(), String> {
-        let job = roster.job;
-        let slow =
-            roster.filled().filter(|it| is_slow_by_itself(survey, it)).filter_map(|replica| {
-                Some((replica, bar_to_a_move(survey, job, replica, peers_rate(roster, replica)?)))
-            });
-        let Some((replica, bar)) = slow.min_by_key(|(_, bar)| bar.is_some()) else { return Ok(()) };
-        let evidence = format!("while the replicas elsewhere are well: {}", describe(replica));
-        if let Some(bar) = bar {
-            return Err(format!("a replica is slow {evidence}; it stays, since {bar}"));
-        }
-        let reason =
-            format!("{} has turned slow, which no throttle cures, {evidence}", replica.host.name());
-        let opening = Opening::moving(replica.task, reason.clone());
-        grant_openings(survey, &mut self.rng, transaction, (job, Urgency::Owed), &[opening])
+        let leaving = leavers(survey, roster)?;
+        let Some((_, reason)) = leaving.first() else { return Ok(()) };
+        let openings =
+            Vec::from_iter(leaving.iter().map(|(it, why)| Opening::moving(it.task, why.clone())));
+        grant_openings(survey, &mut self.rng, transaction, (roster.job, Urgency::Owed), &openings)
             .map_err(|no_room| format!("{reason}; no room for a replacement: {no_room}"))
     }
 }
 
+/// The replicas that should move, each with the reason, or why one that is in trouble stays.
+fn leavers<'a>(survey: &Survey, roster: &Roster<'a>) -> Result<Vec<(Replica<'a>, String)>, String> {
+    let job = roster.job;
+    // Reserved work keeps things in its memory and its folder that a move would lose.
+    let promised = roster.filled().filter(|it| it.task.class == Class::Guaranteed);
+    let on_sick_hosts = Vec::from_iter(promised.filter_map(|it| {
+        Some((*it, format!("{} is sick: {}", it.host.name(), it.host.sickness()?.reason)))
+    }));
+    if let Some((replica, reason)) = on_sick_hosts.iter().find(|(it, _)| is_immovable(job, it)) {
+        return Err(format!("{reason}; task {} stays, since {IMMOVABLE}", replica.task.id));
+    }
+    // During a rollout, a replica that is slow by itself may be so because of its version.
+    if !on_sick_hosts.is_empty() || !(roster.is_settled() || roster.only_awaits_promotion()) {
+        return Ok(on_sick_hosts);
+    }
+    // A slow dependency or too much traffic shows on most replicas, and no move would mend it.
+    let slow = roster.filled().filter(|it| is_slow_by_itself(survey, it)).filter_map(|replica| {
+        let peers = Vec::from_iter(survey.peers(replica).filter(|it| it.tail().is_some()));
+        // A peer that came to relieve it has not been through what it has.
+        let has_lasted =
+            |it: &Replica| it.measured.is_some_and(|it| it.1.windows >= SLOW_WINDOWS.into());
+        most(peers.iter().map(|it| it.is_well() && has_lasted(it)))
+            .then(|| (replica, bar_to_a_move(survey, job, replica, &peers)))
+    });
+    let Some((replica, bar)) = slow.min_by_key(|(_, bar)| bar.is_some()) else {
+        return Ok(Vec::new());
+    };
+    let evidence = format!("while the replicas elsewhere are well: {}", describe(replica));
+    if let Some(bar) = bar {
+        return Err(format!("a replica is slow {evidence}; it stays, since {bar}"));
+    }
+    let host = replica.host.name();
+    Ok(vec![(*replica, format!("{host} has turned slow, which no throttle cures, {evidence}"))])
+}
+
+fn is_immovable(job: &Job, replica: &Replica) -> bool {
+    replica.task.volume.is_some() || job.spec().stops_first()
+}
+
 fn is_slow_by_itself(survey: &Survey, replica: &Replica) -> bool {
     let breach = replica.measured.map(|(_, usage)| usage.breach).unwrap_or_default();
-    let is_slow = match is_steady(breach) {
-        true => breach.lasted >= SUSPECT_WINDOWS || !has_suspect(survey, replica),
-        false => breach.fitful_for() >= FITFUL_WINDOWS,
-    };
-    is_slow && !survey.is_pressed(replica)
+    (is_steady(breach) || breach.fitful_for() >= FITFUL_WINDOWS) && !survey.is_pressed(replica)
 }
 
 fn is_steady(breach: Breach) -> bool {
@@ -71,44 +95,30 @@ fn has_suspect(survey: &Survey, replica: &Replica) -> bool {
     })
 }
 
-/// Why a slow replica should not move, if its busiest peer that holds has `peers_rate`.
+/// Why a replica that is slower than its `peers` should not move.
 fn bar_to_a_move(
     survey: &Survey,
     job: &Job,
     replica: &Replica,
-    peers_rate: f32,
+    peers: &[Replica],
 ) -> Option<&'static str> {
     let breach = replica.measured.map(|(_, usage)| usage.breach).unwrap_or_default();
     let rested = job.moved.is_none_or(|moved| survey.since(moved) >= MOVE_INTERVAL);
-    let proof = survey.model(job).and_then(|model| model.proof(f32::INFINITY));
-    let held = peers_rate.max(breach.held_rate).max(proof.map_or(0.0, |point| point.rate));
-    if replica.task.volume.is_some() || job.spec().stops_first() {
-        Some("it cannot be replaced while it runs")
+    if is_immovable(job, replica) {
+        Some(IMMOVABLE)
     } else if !is_steady(breach) && !breach.has_held {
         Some("it stalls now and then, and always has, which a move seldom mends")
     } else if !is_steady(breach)
         && (breach.fitful_for() < LASTING_FITS || !rested || has_suspect(survey, replica))
     {
         Some("it only stalls now and then, which may yet end without a move")
-    } else if rate(replica) > UNEVEN * held {
+    } else if survey.has_too_much_traffic(replica, peers) {
         Some("it gets far more traffic than any replica has held; spread the traffic evenly")
     } else if !breach.has_held && !rested {
         Some("it has just moved, and may have brought its trouble along")
+    } else if is_steady(breach) && !is_batch_cleared(survey, replica.host) {
+        Some("its host's best-effort work has yet to be ruled out as the cause")
     } else {
         None
     }
-}
-
-fn rate(replica: &Replica) -> f32 {
-    replica.measured.map_or(0.0, |(_, usage)| usage.recent.rate)
-}
-
-/// The traffic of the busiest peer that holds, if most do. A slow dependency or too much traffic shows
-/// on most replicas, and no move would mend it.
-fn peers_rate(roster: &Roster, replica: &Replica) -> Option<f32> {
-    let peers = roster.filled().filter(|peer| peer.host.id != replica.host.id);
-    let (well, ill): (Vec<&Replica>, Vec<_>) = peers
-        .filter(|peer| peer.tail().is_some())
-        .partition(|peer| peer.budget() != BudgetState::Breached && peer.tail() < Some(1.0));
-    (well.len() > ill.len()).then(|| well.into_iter().map(rate).fold(0.0, f32::max))
 }

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Bar, Change, Intent, Job, Release, Rollout, Track, Transaction};
-use tailbound_model::{Class, SpanKind};
+use tailbound_ledger::{
+    Bar, Change, Intent, Job, Reason, Release, Rollout, RolloutChange, Stage, Track, Transaction,
+};
+use tailbound_model::{Class, PromiseState, SpanKind};
 use tailbound_wire::{Doubt, Phase, Tail};
 
-use super::{
-    roster::{Roster, Surplus},
-    step,
-};
+use super::{roster::Roster, step};
 use crate::{Survey, assess::describe, measured::Replica};
 
 /// How long a new replica stays ready before it is trusted, which catches a crash at start-up.
@@ -19,9 +18,9 @@ const SHORT_LIFE: Duration = Duration::from_secs(30);
 /// A replica that is restarted after a longer life than this has done some work in it.
 const USEFUL_LIFE: Duration = Duration::from_secs(10);
 /// The good windows under traffic that prove a new guaranteed replica.
-const PROOF_WINDOWS: u32 = 4;
+pub(super) const PROOF_WINDOWS: u32 = 4;
 /// How long a new replica is given to attract traffic while older ones have some.
-const TRAFFIC_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const TRAFFIC_PATIENCE: Duration = Duration::from_secs(10);
 /// A new replica that has been restarted this often has failed.
 const MAX_RESTARTS: u32 = 2;
 /// The time, beyond its warm-up, that a running replica has to become ready and healthy.
@@ -40,7 +39,7 @@ pub(super) fn deadline(job: &Job) -> Duration {
 
 /// Whether the job's tasks run another program than its last good version did.
 pub(super) fn is_new_program(job: &Job) -> bool {
-    job.stable.as_ref().is_none_or(|stable| stable.revision != job.current.revision)
+    job.stable().is_none_or(|stable| stable.revision != job.current.revision)
 }
 
 /// Whether its replicas are smaller than the last good version's. The rest may be sold once they are
@@ -51,7 +50,7 @@ fn frees_room(job: &Job) -> bool {
             && (old.spec.template.memory > job.spec().template.memory
                 || old.spec.cpu > job.spec().cpu)
     };
-    job.stable.as_ref().is_some_and(is_larger)
+    job.stable().is_some_and(is_larger)
 }
 
 /// Whether the ledger has all that the replica's host had to say when it was last measured.
@@ -60,10 +59,8 @@ fn is_up_to_date(survey: &Survey, replica: &Replica) -> bool {
     digest.is_some_and(|it| !it.blocked && it.awaited_report <= replica.host.report_sequence)
 }
 
-/// That it is ready is no news if an earlier agent said so, since its host may have lost it.
 pub(super) fn is_heard(survey: &Survey, replica: &Replica) -> bool {
     survey.fresh(replica.host).is_some()
-        && (!replica.task.was_ready() || survey.ledger.is_reported(replica.task))
 }
 
 /// Whether it has served, and has since been down for longer than a blip.
@@ -93,7 +90,7 @@ impl Roster<'_> {
 
     /// Only the time until its host was last measured counts, or a silent host would prove readiness.
     /// So would a report of its exit that was lost, never made or still to come, while digests still come.
-    fn stays_ready(&self, survey: &Survey, replica: &Replica) -> bool {
+    pub(super) fn stays_ready(&self, survey: &Survey, replica: &Replica) -> bool {
         let Some(digest) = survey.digest(replica.host) else { return false };
         let needed = self.settling_time(survey, replica) + digest.unwatched.of(replica.task.id);
         let settled = |age| survey.since(replica.task.since) >= needed + age;
@@ -105,7 +102,8 @@ impl Roster<'_> {
     /// Whether it is whole, and every replica has outlived a crash at start-up, and has done as well
     /// as any that it replaces.
     pub(super) fn is_rolled_out(&self, survey: &Survey) -> bool {
-        self.is_whole()
+        self.job.canary.is_none()
+            && self.is_whole()
             && self.filled().all(|holder| match self.bar {
                 Some(_) if is_new_program(self.job) => self.is_proven(survey, holder),
                 _ => self.stays_ready(survey, holder),
@@ -117,7 +115,8 @@ impl Roster<'_> {
             && (survey.ledger.track(replica.task).proven
                 || (self.shows_good_windows(survey, replica)
                     || self.is_good_enough(survey, replica))
-                    && !self.leads_nowhere(survey, replica))
+                    && !self.leads_nowhere(survey, replica)
+                    && !self.lacks_a_success(survey, replica))
     }
 
     /// Whether it has not opened its port as the old version did, and has no check to say that it need not.
@@ -127,7 +126,7 @@ impl Roster<'_> {
             survey.digest(it.host).is_some_and(|digest| digest.closed.contains(&it.task.id))
         };
         // Only an agent that is heard, and has had the time to look, can say that an old one does not.
-        let may_listen = |(old, cause): &(Replica, Surplus)| {
+        let may_listen = |(old, cause): &(Replica, Reason)| {
             let template = self.job.template_of(old.task);
             let is_known =
                 is_heard(survey, old) && survey.since(old.host.registered) >= TRAFFIC_PATIENCE;
@@ -136,7 +135,7 @@ impl Roster<'_> {
                 && survey.ledger.track(old.task).last_ready.is_some()
                 && !stays_down(survey, old)
                 && (!old.is_ready() || survey.since(old.task.since) < TRAFFIC_PATIENCE);
-            *cause == Surplus::Outdated
+            *cause == Reason::Outdated
                 && template.promise.is_some()
                 && template.spans.kinds.contains(&SpanKind::Server)
                 && (is_restarting || old.is_ready() && !(is_known && is_closed(old)))
@@ -152,6 +151,9 @@ impl Roster<'_> {
         let lenient = self.bar == Some(Bar::Breached) || self.job.rollout == Rollout::RollingBack;
         if replica.task.class != Class::Guaranteed || lenient {
             return true;
+        }
+        if survey.callers_blame(self.job, replica.task).is_some() {
+            return false;
         }
         let waited = survey.since(replica.task.since) >= TRAFFIC_PATIENCE;
         replica.measured.is_some_and(|(resident, usage)| {
@@ -174,21 +176,21 @@ impl Roster<'_> {
             return false;
         }
         match self.predecessor(replica) {
-            Some(Surplus::Outdated) if is_new_program(self.job) => false,
+            Some(Reason::Outdated) if is_new_program(self.job) => false,
             None if !self.has_to_match_the_old() => true,
             _ => !replica.is_breaching(),
         }
     }
 
     /// Why the replica that waits for this one to take its place has to go.
-    pub(super) fn predecessor(&self, replica: &Replica) -> Option<Surplus> {
+    pub(super) fn predecessor(&self, replica: &Replica) -> Option<Reason> {
         let Replica { task, .. } = replica;
         let mut older = self.outgoing();
         older.find(|(it, _)| it.task.index == task.index && it.task.id != task.id).map(|it| it.1)
     }
 
     /// A first version or a rollback is not held to its tail, and is marked broken instead.
-    fn has_to_match_the_old(&self) -> bool {
+    pub(super) fn has_to_match_the_old(&self) -> bool {
         self.job.rollout == Rollout::Rolling
             && (self.has_outdated() || self.bar.is_some() && is_new_program(self.job))
     }
@@ -196,8 +198,7 @@ impl Roster<'_> {
     /// Whether one breach fails it. A restart whose old replicas have gone has until the deadline,
     /// since undoing it would only be another restart.
     fn is_held_to_the_promise(&self) -> bool {
-        let is_restart =
-            self.job.stable.as_ref().is_some_and(|it| it.spec == self.job.current.spec);
+        let is_restart = self.job.stable().is_some_and(|it| it.spec == self.job.current.spec);
         self.has_to_match_the_old() && (self.has_outdated() || !is_restart)
     }
 
@@ -223,7 +224,10 @@ impl Roster<'_> {
         };
         (has_failed && !is_back).then(|| {
             let cause = task.trouble().unwrap_or("it keeps exiting");
-            format!("task {} on {} failed {crashes} times: {cause}", task.id, host.name())
+            let (id, host, job) = (task.id, host.name(), self.job.name());
+            format!(
+                "task {id} on {host} failed {crashes} times: {cause}; see `tailbound logs {job}`"
+            )
         })
     }
 
@@ -231,15 +235,24 @@ impl Roster<'_> {
         if let Some(evidence) = self.crash_loop(survey, replica) {
             return Verdict::Failed(evidence);
         }
-        if self.is_held_to_the_promise()
-            && self.bar != Some(Bar::Breached)
-            && replica.is_breaching()
-        {
+        let is_on_trial = !self.job.is_held(replica.task.index) && self.is_held_to_the_promise();
+        if is_on_trial && self.bar != Some(Bar::Breached) && replica.is_breaching() {
             let evidence = describe(replica);
+            return Verdict::Failed(format!("the new version breaks the promise: {evidence}"));
+        }
+        if is_on_trial
+            && let Some(evidence) = survey.callers_blame(self.job, replica.task)
+            && (matches!(survey.callers_verdict(self.job), Some((PromiseState::Broken, _)))
+                || !survey.ledger.track(replica.task).proven
+                    && survey.since(replica.task.since) > deadline(self.job))
+        {
             return Verdict::Failed(format!("the new version breaks the promise: {evidence}"));
         }
         if self.is_proven(survey, replica) {
             return Verdict::Proven;
+        }
+        if let Some(evidence) = self.unverified(survey, replica) {
+            return Verdict::Failed(evidence);
         }
         // What has not been heard may be good news.
         let is_known = is_heard(survey, replica) && is_up_to_date(survey, replica);
@@ -275,7 +288,9 @@ impl Roster<'_> {
     /// Logs what will be needed once the outgoing replicas have gone: how they did, and who is proven.
     pub(super) fn record_proofs(&self, survey: &Survey, transaction: &mut Transaction) {
         let (job, ledger) = (self.job, survey.ledger);
-        let owed: Vec<u32> = ledger.owed_by(job).map(|(index, _)| index).collect();
+        let awaited =
+            ledger.replacements(job).filter(|(_, it)| it.holds_drain || it.stage == Stage::Vacated);
+        let owed: Vec<u32> = awaited.map(|(old, _)| old.index).collect();
         if self.is_settled() && owed.is_empty() {
             return;
         }
@@ -285,12 +300,12 @@ impl Roster<'_> {
                 && ledger.course(job).bar != Some(*bar)
         };
         if let Some(bar) = self.bar.filter(is_news) {
-            step(transaction, Change::SetBar { job: job.id, bar });
+            step(transaction, Change::Rollout(RolloutChange::SetBar { job: job.id, bar }));
         }
         for holder in self.filled() {
             let is_owed = !holder.host.draining && owed.binary_search(&holder.task.index).is_ok();
             if (is_owed || !ledger.track(holder.task).proven) && self.is_proven(survey, holder) {
-                step(transaction, Change::Trust(holder.task.reference()));
+                step(transaction, Change::Rollout(RolloutChange::Trust(holder.task.reference())));
             }
         }
     }

@@ -121,6 +121,16 @@ fn the_tail_of_a_services_first_few_requests_bars_nobody() {
 }
 
 #[test]
+fn the_cpu_that_a_router_uses_is_not_promised_to_a_new_job() {
+    let mut world = World::new(1, 3.0);
+    world.accept("web old; promise");
+    world.router_cpu = tailbound_model::Millicores(1500);
+    world.run(3);
+    assert_eq!(world.refuse("other other; promise").exclusions[0].obstacle, Obstacle::Load);
+    assert_eq!(world.accept("web new; promise").version, 2);
+}
+
+#[test]
 fn a_quiet_service_counts_at_its_promised_rate() {
     let mut world = World::new(1, 3.0);
     world.programs.insert("web", Program { cores: 0.9, requests: 30, ..HEALTHY });
@@ -280,4 +290,27 @@ fn a_promise_shows_each_of_its_states() {
     world.silent.insert("h1".into());
     world.run(4);
     assert_eq!(world.survey().assess(world.job("web")).state, Some(PromiseState::AtRisk));
+}
+
+#[test]
+fn a_promise_that_has_just_rolled_out_is_broken_once_no_replica_is_ready() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("web", HEALTHY);
+    world.accept("web web; promise");
+    let state = |world: &World| world.survey().assess(world.job("web")).state;
+    assert_eq!(state(&world), Some(PromiseState::Probation));
+    world.run(20);
+    assert_eq!(state(&world), Some(PromiseState::Holding));
+    world.crashing.insert("h1".into());
+    world.run(3);
+    assert_eq!((world.ready("web").len(), state(&world)), (0, Some(PromiseState::Broken)));
+}
+
+#[test]
+fn a_refusal_does_not_visit_every_host_of_a_stale_fleet() {
+    let mut world = World::new(1100, 4.0);
+    world.silent.extend((1..=1100).map(|number| format!("h{number}")));
+    world.run(4);
+    let stale = &world.refuse("web web; promise").exclusions[0];
+    assert_eq!((stale.obstacle, stale.hosts), (Obstacle::Stale, 1024));
 }

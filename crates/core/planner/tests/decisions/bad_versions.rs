@@ -16,7 +16,7 @@ fn newest(world: &World) -> Task {
 }
 
 fn roll_back(world: &mut World) -> Outcome {
-    world.request(Request::Rollback { job: "web".parse().unwrap() })
+    world.request(Request::Rollback { job: "web".parse().unwrap(), to: None })
 }
 
 fn scale(world: &mut World, replicas: u32) {

@@ -108,7 +108,7 @@ fn run_always_starts_a_run_and_a_schedule_starts_one_each_time() {
     world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
     let Request::Submit { spec } = submit("once ok; tasks = 2") else { panic!() };
     for _ in 0..3 {
-        world.request(Request::Run { spec: spec.clone() });
+        world.request(Request::Run { spec: spec.clone(), terms: Default::default() });
     }
     world.run(3);
     assert_eq!(world.ledger.counts().succeeded, 6);
@@ -150,14 +150,17 @@ fn a_full_queue_refuses_more_batch_work_but_no_promise() {
 fn a_finished_job_cannot_run_again_without_its_secret() {
     let mut world = World::new(1, 4.0);
     world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
-    world.request(Request::Access(AccessChange::SetSecret("key".into(), Secret::new("text"))));
+    world.request(Request::Access(AccessChange::SetSecret(
+        "key".parse().unwrap(),
+        Secret::new("text"),
+    )));
     let Request::Submit { spec } = submit("once ok; tasks = 1; secrets = { KEY = 'key' }") else {
         panic!()
     };
-    world.request(Request::Run { spec: spec.clone() });
+    world.request(Request::Run { spec: spec.clone(), terms: Default::default() });
     world.run(2);
-    world.request(Request::Access(AccessChange::RemoveSecret("key".into())));
-    let outcome = world.request(Request::Run { spec });
+    world.request(Request::Access(AccessChange::RemoveSecret("key".parse().unwrap())));
+    let outcome = world.request(Request::Run { spec, terms: Default::default() });
     assert!(matches!(outcome, Outcome::Refused(Refusal::Invalid(_))), "{outcome:?}");
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tailbound_ledger::{
-    Change, Command, Conflict, EventKind, Ledger, Outcome, Refusal, RequestKey,
+    Change, Command, Conflict, EventKind, JobChange, Ledger, Outcome, Refusal, RequestKey,
 };
 use tailbound_model::{Millicores, Resources};
 use tailbound_planner::Request;
@@ -61,7 +61,7 @@ fn a_repeat_is_not_confirmed_if_the_write_before_it_was_not_applied() {
 fn a_grant_on_old_measurements_or_a_partial_one_is_not_applied() {
     let mut world = World::new(2, 4.0);
     let mut command = world.plan(&submit("a a; promise; replicas = 2"));
-    let Some(Change::Grant(grant)) = command.changes.last_mut() else { panic!() };
+    let Some(Change::Job(JobChange::Grant(grant))) = command.changes.last_mut() else { panic!() };
     grant.measurement_age_ms = 3001;
     assert_eq!(world.commit(command.clone()), Outcome::Conflict(Conflict::StaleMeasurement));
     command.changes.pop();
@@ -142,6 +142,6 @@ fn events_replay_the_books_and_a_snapshot_keeps_everything() {
     for host in world.ledger.hosts_after("") {
         assert_eq!(held[host.name()].values().copied().sum::<Resources>(), host.committed);
     }
-    let bytes = postcard::to_stdvec(&world.ledger).unwrap();
-    assert!(postcard::from_bytes::<Ledger>(&bytes).unwrap() == world.ledger);
+    let bytes = tailbound_codec::encode(&world.ledger);
+    assert!(tailbound_codec::decode::<Ledger>(&bytes).unwrap() == world.ledger);
 }

@@ -317,3 +317,41 @@ fn a_promise_that_grew_to_fill_its_host_can_be_lowered_again() {
     let (job, tasks) = (world.job("web"), world.tasks("web"));
     assert!(tasks.iter().all(|it| it.size.cpu.0 < 700 && job.is_current(it)), "{tasks:?}");
 }
+
+#[test]
+fn background_work_is_not_scaled_with_the_promised_rate() {
+    // Requests that compute, and requests that mostly wait. Neither takes longer meanwhile.
+    for (cores, in_spans) in [(0.01, 1.0), (0.01, 4.0), (0.04, 1.0)] {
+        let light = Program { cores, requests: 20, in_spans, tail: 0.02, worst: 0.02, ..HEALTHY };
+        let mut world = World::new(3, 2.0);
+        world.programs.insert("web", light);
+        world.accept("web web; promise = 'p99 under 200 ms at 300 rps'; max_replicas = 6");
+        world.run(45);
+        assert_eq!(state(&world), PromiseState::Holding);
+        let before = world.tasks("web")[0].size.cpu.0;
+        let busy = cores + 0.8;
+        let in_spans = in_spans * cores / busy;
+        for program in [Program { cores: busy, in_spans, workers: Some(1), ..light }, light] {
+            world.programs.insert("web", program);
+            world.run_checking(90, |world| {
+                assert_eq!((state(world), world.tasks("web").len()), (PromiseState::Holding, 1));
+            });
+            let size = world.tasks("web")[0].size.cpu.0;
+            assert!(size < before + 1100 && (program.cores < busy || size > 600), "{size}");
+        }
+    }
+}
+
+#[test]
+fn a_silence_is_told_at_its_true_length() {
+    let mut world = World::new(1, 4.0);
+    world.programs.insert("web", HEALTHY);
+    world.accept("web web; promise = 'p99 under 25 ms at 100 rps'");
+    world.run(20);
+    world.silent.insert("h1".into());
+    world.run(12);
+    let survey = world.survey();
+    let age = survey.age(world.host("h1")).unwrap().as_secs_f32();
+    let reason = survey.assess(world.job("web")).reason;
+    assert!(age > 11.0 && reason.contains(&format!("not been heard for {age:.0} s")), "{reason}");
+}

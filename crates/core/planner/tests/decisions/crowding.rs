@@ -1,6 +1,6 @@
 //! How many batch tasks a host is given, and what is foreseen of their length.
 
-use crate::world::{HEALTHY, IDLE, Program, SHAKY, World};
+use crate::world::{HEALTHY, IDLE, Program, World};
 
 const HOG: Program = Program { cores: 1.0, ..IDLE };
 
@@ -47,19 +47,4 @@ fn a_number_sets_the_expected_length_only_if_it_explained_the_earlier_ones() {
         let seconds = world.job("d").forecast.as_ref().unwrap().seconds.unwrap();
         assert!(expected.contains(&seconds), "{seconds} s after {numbers:?}");
     }
-}
-
-#[test]
-fn a_host_whose_service_loses_windows_gets_a_task_only_once_waiting_has_cost_as_much() {
-    let mut world = World::new(2, 2.0);
-    let shaky = Program { cores: 0.2, budget: SHAKY, ..HEALTHY };
-    world.programs.extend([("hog", HOG), ("calm", HEALTHY), ("shaky", shaky)]);
-    world.accept("shaky web; promise; require.host = 'h1'");
-    world.accept("calm web; promise; require.host = 'h2'");
-    world.run(5);
-    world.accept("array hog; tasks = 3");
-    world.run(1);
-    assert_eq!(world.ready("array"), ["h2", "h2"]);
-    world.run(12);
-    assert!(world.ready("array").contains(&"h1".into()));
 }

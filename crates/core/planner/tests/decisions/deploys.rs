@@ -89,7 +89,7 @@ fn a_rollback_at_any_moment_of_a_deploy_ends_whole() {
         let mut world = serving();
         world.accept(&format!("web v2; {WEB}"));
         world.run(seconds);
-        let outcome = world.request(Request::Rollback { job: "web".parse().unwrap() });
+        let outcome = world.request(Request::Rollback { job: "web".parse().unwrap(), to: None });
         assert!(matches!(outcome, Outcome::Accepted(_)), "after {seconds} s: {outcome:?}");
         run_at_full_strength(&mut world, 40);
         assert_eq!(programs(&world), ["v1"; 8], "after {seconds} s");
@@ -189,7 +189,9 @@ fn a_bad_version_is_undone_even_if_it_is_resized_or_scaled_meanwhile() {
 #[test]
 fn a_rollout_that_can_never_be_whole_ends_as_failed_and_a_rollback_is_not_undone() {
     let web = || "web".parse().unwrap();
-    for request in [Request::Scale { job: web(), replicas: 1 }, Request::Rollback { job: web() }] {
+    for request in
+        [Request::Scale { job: web(), replicas: 1 }, Request::Rollback { job: web(), to: None }]
+    {
         let mut world = World::new(2, 4.0);
         for program in ["v1", "v2"] {
             world.accept(&format!("web {program}; promise; replicas = 2"));
@@ -280,7 +282,7 @@ fn a_change_to_a_stopped_job_is_refused_as_such() {
     for request in [
         Request::Scale { job: job(), replicas: 2 },
         Request::Restart { job: job() },
-        Request::Rollback { job: job() },
+        Request::Rollback { job: job(), to: None },
     ] {
         let Outcome::Refused(refusal) = world.request(request) else { panic!("accepted") };
         assert_eq!(refusal.to_string(), "web is stopped; apply its file to start it again");
@@ -294,7 +296,7 @@ fn in_a_run(program: &str) -> (World, String) {
     world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
     world.accept(&job);
     let Request::Submit { spec } = submit(&job) else { panic!() };
-    world.request(Request::Run { spec });
+    world.request(Request::Run { spec, terms: Default::default() });
     (world, job.replace(program, "ok"))
 }
 
@@ -318,7 +320,7 @@ fn a_run_with_a_new_version_is_one_run_and_a_stop_ends_one_that_was_cut_short() 
         let (mut world, edited) = in_a_run("hog");
         world.run(seconds);
         let Request::Submit { spec } = submit(&edited) else { panic!() };
-        world.request(Request::Run { spec });
+        world.request(Request::Run { spec, terms: Default::default() });
         world.run(10);
         assert_eq!(world.ledger.counts().succeeded, 1, "after {seconds} s");
     }
@@ -339,4 +341,22 @@ fn a_new_version_does_not_start_a_run_again_that_a_stop_has_ended() {
     world.accept(&format!("{edited}; retries = 2"));
     world.run(10);
     assert!(world.job("nightly").is_idle() && world.ledger.counts().succeeded == 0);
+}
+
+#[test]
+fn a_service_that_a_user_has_changed_does_not_wait_behind_those_whose_timers_ran_out() {
+    let mut world = World::new(60, 32.0);
+    let file = |number: u32, replicas: u32| {
+        format!("s{number} idle; replicas = {replicas}; cpu = 0.1; memory = '16MiB'")
+    };
+    (0..200).for_each(|number| drop(world.accept(&file(number, 60))));
+    world.run(4);
+    for number in [20, 70, 120, 170] {
+        world.accept(&file(number, 59));
+        let mut steps = 0;
+        world.run_checking(3, |world| {
+            steps += u32::from(world.job(&format!("s{number}")).live.len() == 60);
+        });
+        assert!(steps <= 2, "s{number} waited for {steps} steps");
+    }
 }

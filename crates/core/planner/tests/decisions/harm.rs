@@ -1,6 +1,6 @@
 //! Placement that follows learned harm, and the price of a move.
 
-use tailbound_ledger::Change;
+use tailbound_ledger::{Change, HostChange};
 use tailbound_model::Resource;
 use tailbound_planner::Request;
 use tailbound_wire::{Harm, Notice, NoticeKind};
@@ -23,10 +23,10 @@ fn store_and_web() -> World {
 /// Starts `job` on h1, as if no other host had room.
 fn start_beside_store(world: &mut World, job: &str) {
     let host = world.host("h2").id;
-    world.commit(Change::SetDraining { host, draining: true });
+    world.commit(Change::Host(HostChange::SetDraining { host, draining: true }));
     world.accept(job);
     world.run(1);
-    world.commit(Change::SetDraining { host, draining: false });
+    world.commit(Change::Host(HostChange::SetDraining { host, draining: false }));
 }
 
 /// Has h1 cap `job` for hurting `db`.
@@ -235,7 +235,7 @@ fn a_forgotten_host_leaves_no_digest_behind() {
     let mut world = World::new(2, 4.0);
     let hosts = ["h1", "h2"].map(|name| world.host(name).clone());
     world.silent.extend(["h1".into(), "h2".into()]);
-    world.commit(Change::Forget(hosts[0].id));
+    world.commit(Change::Host(HostChange::Forget(hosts[0].id)));
     world.run(61);
     world.fleet.prune(&world.ledger, world.now);
     assert_eq!(hosts.map(|host| world.survey().digest(&host).is_some()), [false, true]);

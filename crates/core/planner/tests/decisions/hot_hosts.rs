@@ -121,3 +121,21 @@ fn a_bad_version_is_undone_on_a_host_that_came_back_smaller() {
     world.run(90);
     assert_eq!((world.job("two").current.version, world.ready("two").len()), (3, 1));
 }
+
+#[test]
+fn a_service_that_answers_with_errors_bars_its_host_only_if_it_is_also_slow_or_would_be_crowded() {
+    let failing = Program { failed: 50, tail: 9.0, worst: 9.0, ..HEALTHY };
+    for (program, cpu, is_admitted) in [
+        (failing, 1, true),
+        (failing, 6, false),
+        (Program { late: 20, ..failing }, 1, false),
+        (Program { in_spans: 10.0, ..failing }, 1, false),
+    ] {
+        let mut world = World::new(1, 8.0);
+        world.accept("web web; promise");
+        world.programs.insert("web", program);
+        world.run(20);
+        let outcome = world.request(submit(&format!("db db; class = 'reserved'; cpu = {cpu}")));
+        assert_eq!(matches!(outcome, Outcome::Accepted(_)), is_admitted, "{outcome:?}");
+    }
+}

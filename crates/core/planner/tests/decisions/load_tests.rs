@@ -74,7 +74,8 @@ fn a_rate_beyond_the_test_is_refused_and_scaling_or_going_back_needs_no_new_test
     world.run(10);
     world.programs.clear();
     let name = || "web".parse().unwrap();
-    for request in [Request::Rollback { job: name() }, Request::Scale { job: name(), replicas: 2 }]
+    for request in
+        [Request::Rollback { job: name(), to: None }, Request::Scale { job: name(), replicas: 2 }]
     {
         world.request(request);
         world.run_checking(10, |world| assert_eq!(orders(world), 0));

@@ -174,16 +174,19 @@ fn a_replica_that_keeps_stalling_is_shown_as_blocked() {
 
 /// A service in its second version, which has grown from one replica to two.
 fn grown(cores: f64) -> World {
+    grown_with(cores, 70)
+}
+
+fn grown_with(cores: f64, rate: u32) -> World {
     let mut world = World::new(1, cores);
     world.programs.insert("web", WAITING);
-    for most in [3, 4] {
-        world.accept(&web(70, &format!("cpu = 0.25; max_replicas = {most}")));
+    for fields in ["max_replicas = 3; spread = 'zone'", "max_replicas = 4"] {
+        world.accept(&web(rate, &format!("cpu = 0.25; {fields}")));
         world.run(20);
     }
-    world.programs.insert("web", SWAMPED);
-    for _ in 0..100 {
-        world.run((world.job("web").current.replicas < 2).into());
-    }
+    // The second is slow to start, so the first is swamped for long enough to show its limit.
+    world.programs.insert("web", Program { heard: false, ..SWAMPED });
+    world.run(10);
     world.programs.insert("web", WAITING);
     world.run(30);
     assert_eq!(world.ready("web").len(), 2);
@@ -193,9 +196,32 @@ fn grown(cores: f64) -> World {
 #[test]
 fn a_rollback_keeps_the_replicas_that_were_added() {
     let mut world = grown(8.0);
-    world.request(tailbound_planner::Request::Rollback { job: "web".parse().unwrap() });
+    world.request(tailbound_planner::Request::Rollback { job: "web".parse().unwrap(), to: None });
     let current = &world.job("web").current;
     assert_eq!((current.version, current.replicas), (3, 2));
+}
+
+#[test]
+fn a_scale_to_the_files_count_takes_away_the_replicas_that_were_added() {
+    for counts in [&[1][..], &[3, 1]] {
+        let mut world = grown_with(8.0, 20);
+        for &replicas in counts {
+            let outcome = world.request(scale(replicas));
+            world.run(40);
+            assert_eq!(world.tasks("web").len(), replicas as usize, "{outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn a_scale_to_a_count_that_is_known_to_be_too_few_is_refused() {
+    let outcome = grown(8.0).request(scale(1));
+    let tailbound_ledger::Outcome::Refused(refusal) = outcome else { panic!("{outcome:?}") };
+    assert!(refusal.to_string().contains("replicas = 2"), "{refusal}");
+}
+
+fn scale(replicas: u32) -> tailbound_planner::Request {
+    tailbound_planner::Request::Scale { job: "web".parse().unwrap(), replicas }
 }
 
 #[test]

@@ -53,9 +53,9 @@ fn a_run_a_change_or_a_stop_and_a_run_start_it_again() {
     let Request::Submit { spec } = submit(MIGRATION) else { unreachable!() };
     let stop = Request::Stop { job: spec.name.clone() };
     for (requests, version) in [
-        (vec![Request::Run { spec: spec.clone() }], 1),
+        (vec![Request::Run { spec: spec.clone(), terms: Default::default() }], 1),
         (vec![submit(&format!("{MIGRATION}; retries = 0; env = {{ A = 1 }}"))], 2),
-        (vec![stop, Request::Run { spec }], 2),
+        (vec![stop, Request::Run { spec, terms: Default::default() }], 2),
     ] {
         let mut world = after_a_run();
         world.programs.insert("work", Program { exit: Some(true), ..IDLE });
@@ -77,7 +77,10 @@ fn a_batch_job_that_was_stopped_is_run_again_by_run_and_not_by_apply() {
     world.request(Request::Stop { job: "migrate".parse().unwrap() });
     assert!(world.accept(MIGRATION).unchanged);
     assert_eq!(world.job("migrate").queued(), 0);
-    world.request(Request::Run { spec: world.job("migrate").current.spec.clone() });
+    world.request(Request::Run {
+        spec: world.job("migrate").current.spec.clone(),
+        terms: Default::default(),
+    });
     assert_eq!(world.job("migrate").queued(), 100);
 }
 
@@ -96,7 +99,10 @@ fn a_job_is_starved_only_since_its_last_task_left_a_host() {
 fn a_run_that_a_new_version_begins_again_leaves_no_empty_outcome() {
     let mut world = World::new(1, 4.0);
     world.accept("nightly work; tasks = 1; schedule = '@daily'");
-    world.request(Request::Run { spec: world.job("nightly").current.spec.clone() });
+    world.request(Request::Run {
+        spec: world.job("nightly").current.spec.clone(),
+        terms: Default::default(),
+    });
     world.run(3);
     world.accept("nightly other; tasks = 1; schedule = '@daily'");
     world.run(3);

@@ -45,3 +45,25 @@ fn a_replica_that_must_move_for_more_cpu_is_granted_room_once() {
         assert_eq!((held(&world, "db"), world.ready("db").len()), (vec![Millicores(2500)], 1));
     }
 }
+
+#[test]
+fn a_size_that_no_host_has_is_refused_with_the_shortfall_and_a_size_that_fits() {
+    let job = |cpu: &str| {
+        format!("web web; promise = 'p99 under 25 ms at 100 rps'; replicas = 5; cpu = {cpu}")
+    };
+    let mut world = World::new(5, 32.0);
+    world.accept(&job("2"));
+    world.run(3);
+    let text = world.refuse(&job("33")).to_string();
+    assert!(text.contains("32 cores free, 1 core short") && !text.contains("leaving"), "{text}");
+    let advised = text.split_once("cpu = ").expect(&text).1.split([';', ',']).next().unwrap();
+    assert!(advised.parse::<f64>().unwrap() > 25.0, "{text}");
+    world.accept(&job(advised));
+}
+
+#[test]
+fn the_size_that_is_advised_for_many_replicas_counts_on_many_hosts() {
+    let mut world = World::new(300, 32.0);
+    let text = world.refuse("db db; class = 'reserved'; replicas = 900; cpu = 16").to_string();
+    assert!(text.contains("cpu = 10."), "{text}");
+}

@@ -1,7 +1,8 @@
 //! Which endpoints a silence takes away, and which replicas leave a slow host.
 
-use tailbound_ledger::Change;
-use tailbound_model::Incarnation;
+use tailbound_ledger::{Change, HostChange};
+use tailbound_model::{HostName, Incarnation, TaskId};
+use tailbound_planner::Silences;
 use tailbound_wire::{Absence, Absences, ErrorBudget, Hello};
 
 use crate::{
@@ -22,12 +23,30 @@ fn serving(hosts: u32, replicas: u32, program: Program, more: &str) -> World {
     world
 }
 
+/// What a server makes of `absences` after `before`, while it hears each host's registered agent.
+fn next(world: &World, before: &Silences, absences: Absences) -> Silences {
+    let heard = |name: &HostName| Some(world.host(name.as_str()).hello.incarnation);
+    world.survey().silences(before, absences, [].into(), heard)
+}
+
+fn endpoints(world: &World, silences: &Silences) -> Vec<TaskId> {
+    let listed = world.survey().endpoints(world.job("web"), silences);
+    listed.into_iter().map(|(task, _)| task.id).collect()
+}
+
+/// The hosts of the first tasks, each with its absence.
+fn absent(world: &World, absences: &[Absence]) -> Absences {
+    let hosts = world.ledger.tasks_of(world.job("web")).map(|(_, host)| host.name().clone());
+    hosts.zip(absences.iter().copied()).collect()
+}
+
+fn first_look(world: &World, absences: &[Absence]) -> Silences {
+    next(world, &Silences::default(), absent(world, absences))
+}
+
 /// How many endpoints are listed while the hosts of the first `silent` tasks are absent.
 fn listed(world: &World, silent: usize, absence: Absence) -> usize {
-    let tasks = || world.ledger.tasks_of(world.job("web"));
-    let absences = tasks().take(silent).map(|(_, host)| (host.name().clone(), absence)).collect();
-    let withdrawals = world.survey().withdrawals(&absences, &[].into(), &[].into());
-    tasks().filter(|(task, host)| withdrawals.lists(task, host)).count()
+    endpoints(world, &first_look(world, &vec![absence; silent])).len()
 }
 
 #[test]
@@ -51,8 +70,8 @@ fn a_silence_of_all_takes_nothing_as_it_begins_or_ends() {
         let silent = hosts[..3].iter().map(|host| (host.clone(), Absence::Unclear));
         let absences = silent.chain(last.map(|it| (hosts[3].clone(), it))).collect();
         let late = hosts[..late].iter().cloned().collect();
-        let withdrawals = world.survey().withdrawals(&absences, &[].into(), &late);
-        tasks().filter(|(task, host)| withdrawals.lists(task, host)).count()
+        let silences = world.survey().silences(&Silences::default(), absences, late, |_| None);
+        endpoints(&world, &silences).len()
     };
     assert!(listed(None, 3) < 4);
     assert_eq!([listed(None, 4), listed(Some(Absence::Over), 3)], [4, 4]);
@@ -62,13 +81,37 @@ fn a_silence_of_all_takes_nothing_as_it_begins_or_ends() {
 fn a_lost_host_is_not_listed_again_when_the_others_are_heard_only_through_peers() {
     let mut world = serving(4, 4, LIGHT, "");
     let tasks = world.tasks("web");
-    world.commit(Change::SetLost { host: tasks[0].host, lost: true });
-    let absence = |at| if at == 0 { Absence::Unclear } else { Absence::Over };
-    let names = tasks.iter().map(|task| world.ledger.host(task.host).name().clone());
-    let absences = names.enumerate().map(|(at, name)| (name, absence(at))).collect();
-    let withdrawals = world.survey().withdrawals(&absences, &[].into(), &[].into());
-    let listed = tasks.iter().map(|task| withdrawals.lists(task, world.ledger.host(task.host)));
-    assert_eq!(Vec::from_iter(listed), [false, true, true, true]);
+    world.commit(Change::Host(HostChange::SetLost { host: tasks[0].host, lost: true }));
+    let silences =
+        first_look(&world, &[Absence::Unclear, Absence::Over, Absence::Over, Absence::Over]);
+    assert_eq!(endpoints(&world, &silences), [1, 2, 3].map(|it| tasks[it].id));
+}
+
+#[test]
+fn lost_hosts_that_a_job_has_done_without_are_listed_again_only_if_nothing_else_is() {
+    let mut world = serving(4, 4, LIGHT, "; volumes = ['data']");
+    let tasks = world.tasks("web");
+    let ids = Vec::from_iter(tasks.iter().map(|task| task.id));
+    for task in &tasks[..2] {
+        world.commit(Change::Host(HostChange::SetLost { host: task.host, lost: true }));
+    }
+    let two = first_look(&world, &[Absence::Unclear; 2]);
+    assert_eq!(endpoints(&world, &two), ids[2..]);
+    let no_relay = next(&world, &two, absent(&world, &[Absence::Unclear; 4]));
+    assert_eq!(endpoints(&world, &no_relay), ids[2..]);
+    tasks[2..].iter().for_each(|task| tell(&mut world, task, false, 0));
+    assert_eq!(endpoints(&world, &no_relay), ids[..2]);
+}
+
+#[test]
+fn a_withdrawn_replica_is_listed_by_the_very_ledger_in_which_the_last_other_one_has_gone() {
+    for absence in [Absence::Own, Absence::Unclear] {
+        let mut world = serving(2, 2, LIGHT, "");
+        let (tasks, silences) = (world.tasks("web"), first_look(&world, &[absence]));
+        assert_eq!(endpoints(&world, &silences), [tasks[1].id]);
+        tell(&mut world, &tasks[1], false, 0);
+        assert_eq!(endpoints(&world, &silences), [tasks[0].id]);
+    }
 }
 
 #[test]
@@ -82,54 +125,44 @@ fn a_needed_endpoint_outlasts_the_loss_of_its_host_only_if_the_relays_may_be_at_
 }
 
 #[test]
-fn a_host_that_returns_with_a_new_agent_is_listed_only_once_the_ledger_knows_its_tasks() {
+fn a_host_that_returns_stays_absent_until_the_ledger_knows_what_it_has_to_say() {
     let mut world = serving(3, 3, LIGHT, "");
     let Hello { host, incarnation, .. } = Hello::clone(&world.host("h1").hello);
+    let before = next(&world, &Silences::default(), [(host.clone(), Absence::Own)].into());
     let is_absent = |world: &World, heard| {
-        let (before, mut now) = ([(host.clone(), Absence::Own)].into(), Absences::new());
-        world.survey().prolong(&before, &mut now, |_| heard);
-        now == before
+        world.survey().silences(&before, Absences::new(), [].into(), |_| heard) == before
     };
     let new = Some(Incarnation(incarnation.0 + 1));
     assert_eq!(
         [Some(incarnation), None, new].map(|it| is_absent(&world, it)),
         [false, false, true]
     );
-    world.register(1, 4.0, incarnation.0 + 1);
-    assert!(is_absent(&world, new));
-    world.hear_from("h1");
-    assert!(!is_absent(&world, new));
-
-    // A dead start's late hello makes it register again, with nothing new to report.
-    world.register(1, 4.0, incarnation.0);
-    world.register(1, 4.0, incarnation.0 + 1);
+    world.report_lost = true;
     world.measure("h1");
+    assert!(is_absent(&world, Some(incarnation)));
+    world.register(1, 4.0, incarnation.0 + 1);
     assert!(!is_absent(&world, new));
 }
 
 #[test]
-fn a_returning_host_has_each_replica_listed_once_its_new_agent_has_spoken_of_it() {
-    let mut world = serving(3, 6, LIGHT, "");
-    let Hello { host, incarnation, .. } = Hello::clone(&world.host("h1").hello);
-    let tasks = Vec::from_iter(world.host("h1").tasks.values().cloned());
-    assert_eq!(tasks.len(), 2);
-    let new = Incarnation(incarnation.0 + 1);
-    let mut before = Absences::from([(host, Absence::Own)]);
-    let mut look = |world: &World| {
-        let mut now = Absences::new();
-        let back = world.survey().prolong(&before, &mut now, |_| Some(new));
-        let withdrawals = world.survey().withdrawals(&now, &back, &[].into());
-        before = now;
-        [0, 1].map(|it| withdrawals.lists(&tasks[it], world.host("h1")))
-    };
-    assert_eq!(look(&world), [false, false]);
-    world.register(1, 4.0, new.0);
-    world.measure("h1");
-    assert_eq!(look(&world), [false, false]);
-    tell(&mut world, &tasks[0], true, 0);
-    assert_eq!(look(&world), [true, false]);
-    tell(&mut world, &tasks[1], true, 0);
-    assert_eq!(look(&world), [true, true]);
+fn a_lost_host_that_reboots_has_its_dead_replica_listed_at_no_step_of_its_return() {
+    for (replicas, is_witnessed) in [(1, true), (3, true), (1, false)] {
+        let mut world = serving(3, replicas, HEAVY, "; volumes = ['data']");
+        let task = world.tasks("web").remove(0);
+        let name = world.ledger.host(task.host).name().to_string();
+        world.commit(Change::Host(HostChange::SetLost { host: task.host, lost: true }));
+        let silent = first_look(&world, if is_witnessed { &[Absence::Own] } else { &[] });
+        let (over, new) = (absent(&world, &[Absence::Over]), Some(Incarnation(2)));
+        let heard = world.survey().silences(&silent, over, [].into(), |_| new);
+        assert!(!endpoints(&world, &heard).contains(&task.id));
+        world.register(name[1..].parse().unwrap(), 4.0, 2);
+        let registered = next(&world, &heard, Absences::new());
+        for silences in [&silent, &heard, &registered] {
+            assert!(!endpoints(&world, silences).contains(&task.id));
+        }
+        world.hear_from(&name);
+        assert!(endpoints(&world, &registered).contains(&task.id));
+    }
 }
 
 fn slow_down(world: &mut World, hosts: &[String], requests: u32) {
@@ -182,7 +215,8 @@ fn no_replica_moves_for_a_common_slowness_a_hot_key_or_with_its_volumes() {
 #[test]
 fn a_server_that_hears_a_host_keeps_its_needed_endpoint_though_the_leader_gave_it_up() {
     let mut world = serving(1, 1, HEAVY, "");
-    world.commit(Change::SetLost { host: world.tasks("web")[0].host, lost: true });
+    world
+        .commit(Change::Host(HostChange::SetLost { host: world.tasks("web")[0].host, lost: true }));
     assert_eq!((world.ready("web").len(), listed(&world, 0, Absence::Over)), (0, 1));
 }
 
@@ -190,8 +224,7 @@ fn a_server_that_hears_a_host_keeps_its_needed_endpoint_though_the_leader_gave_i
 fn a_needed_endpoint_is_kept_from_the_very_moment_when_its_host_is_lost() {
     let mut world = serving(1, 1, HEAVY, "");
     let task = world.tasks("web").remove(0);
-    let absences = [(world.ledger.host(task.host).name().clone(), Absence::Unclear)];
-    let before = world.survey().withdrawals(&absences.into(), &[].into(), &[].into());
-    world.commit(Change::SetLost { host: task.host, lost: true });
-    assert!(before.lists(&task, world.ledger.host(task.host)));
+    let before = first_look(&world, &[Absence::Unclear]);
+    world.commit(Change::Host(HostChange::SetLost { host: task.host, lost: true }));
+    assert_eq!(endpoints(&world, &before), [task.id]);
 }

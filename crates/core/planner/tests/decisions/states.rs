@@ -1,6 +1,6 @@
 //! What a promise's state and its reason tell, when several things are wrong at once.
 
-use tailbound_ledger::Change;
+use tailbound_ledger::{Change, HostChange};
 use tailbound_model::PromiseState;
 use tailbound_planner::Assessment;
 use tailbound_wire::{Doubt, ErrorBudget, Phase, Report, TaskStatus};
@@ -136,6 +136,22 @@ fn between_breaches_that_keep_coming_it_is_at_risk_until_the_calm_has_outlasted_
 }
 
 #[test]
+fn a_server_that_has_just_started_knows_of_earlier_breaches() {
+    let mut world = World::new(1, 4.0);
+    world.accept("web web; promise");
+    for (program, seconds) in [(HEALTHY, 10), (SLOW, 4), (HEALTHY, 40), (SLOW, 4), (HEALTHY, 25)] {
+        world.programs.insert("web", program);
+        world.run(seconds);
+    }
+    world.fleet = Default::default();
+    let state = |world: &World| world.survey().assess(world.job("web")).state.unwrap();
+    world.run(1);
+    world.run_checking(25, |world| assert_eq!(state(world), PromiseState::AtRisk));
+    world.run(20);
+    assert_eq!(state(&world), PromiseState::Holding);
+}
+
+#[test]
 fn too_many_unknown_requests_leave_it_unmeasured() {
     let unknown = Program { doubt: Some(Doubt::Unknown), ..HEALTHY };
     let found = after(&[(unknown, 10)]);
@@ -164,13 +180,15 @@ fn a_host_that_a_replica_is_leaving_is_not_said_to_be_drained() {
     world.accept("web web; promise");
     world.run(30);
     let (host, phase) = (world.host("h1"), Phase::Declined { reason: "it is too hot".into() });
-    world.commit(Change::Report(Report {
+    world.commit(Change::Host(HostChange::Report(Report {
         host: host.name().clone(),
         incarnation: host.hello.incarnation,
         sequence: host.report_sequence + 1,
         tasks: vec![TaskStatus { task: world.tasks("web")[0].id, phase, restarts: 0 }],
         notices: Vec::new(),
-    }));
+        strays: None,
+        cpu_times: Vec::new(),
+    })));
     world.silent.insert("h1".into());
     world.run(7);
     let blocked = world.job("web").blocked.clone().unwrap_or_default();

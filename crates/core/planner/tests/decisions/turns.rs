@@ -1,6 +1,6 @@
 //! A replica that serves goes only for a proven successor or in a counted turn, and a drain tells the truth.
 
-use tailbound_ledger::{Change, Draft, Intent, Rollout, Stamp, Task};
+use tailbound_ledger::{Change, Draft, HostChange, Intent, Rollout, Stamp, Task};
 use tailbound_model::UnixMillis;
 use tailbound_planner::Request;
 use tailbound_wire::{Phase, Report, TaskStatus};
@@ -14,13 +14,15 @@ const DB: &str = "volumes = ['data']; replicas = 3";
 pub fn tell(world: &mut World, task: &Task, ready: bool, restarts: u32) {
     let phase = Phase::Running { pid: None, port: 80, ports: [].into(), ready, trouble: None };
     let host = world.ledger.host(task.host);
-    world.commit(Change::Report(Report {
+    world.commit(Change::Host(HostChange::Report(Report {
         host: host.name().clone(),
         incarnation: host.hello.incarnation,
         sequence: host.report_sequence + 1,
         tasks: vec![TaskStatus { task: task.id, phase, restarts }],
         notices: Vec::new(),
-    }));
+        strays: None,
+        cpu_times: Vec::new(),
+    })));
 }
 
 pub fn programs(world: &World) -> Vec<String> {
@@ -113,7 +115,7 @@ fn a_rollback_does_not_lean_on_a_replica_that_has_only_just_started() {
     tell(&mut world, &last, false, 0);
     world.run(1);
     tell(&mut world, &last, true, 0);
-    world.request(Request::Rollback { job: "web".parse().unwrap() });
+    world.request(Request::Rollback { job: "web".parse().unwrap(), to: None });
     world.run(1);
     tell(&mut world, &last, false, 1);
     let kept = world.tasks("web").into_iter().filter(|it| it.index < 2 && it.revision == 2);
@@ -144,7 +146,7 @@ fn a_stop_first_rollout_waits_for_a_silent_host() {
 }
 
 #[test]
-fn and_for_a_replica_of_which_a_new_agent_has_said_nothing() {
+fn a_replica_that_a_new_agent_has_not_found_goes_first_and_no_other_with_it() {
     let mut world = serving(3, DB);
     let last = world.tasks("web").into_iter().find(|task| task.index == 2).unwrap();
     let host = world.ledger.host(last.host).name().to_string();
@@ -153,13 +155,13 @@ fn and_for_a_replica_of_which_a_new_agent_has_said_nothing() {
     world.register(host[1..].parse().unwrap(), 4.0, 2);
     world.run(5);
     world.accept(&format!("web v2; {DB}"));
-    world.run(30);
-    assert_eq!(
-        world.tasks("web").iter().filter(|it| it.revision == 1 && !it.is_stopping()).count(),
-        3
-    );
-    world.programs.insert("v1", HEALTHY);
-    world.run(60);
+    // Its successor must wait for the same pull.
+    world.programs.insert("v2", TOLD);
+    keep(&mut world, 2, 30);
+    let old = world.tasks("web").into_iter().filter(|it| it.revision == 1 && !it.is_stopping());
+    assert_eq!(Vec::from_iter(old.map(|it| it.index)), [0, 1]);
+    world.programs.insert("v2", HEALTHY);
+    keep(&mut world, 2, 60);
     assert_eq!(programs(&world), ["v2"; 3]);
 }
 
@@ -424,7 +426,7 @@ fn a_rollback_passes_over_a_lost_host_if_a_majority_stays_up() {
         world.run(40);
         world.silent.insert("h1".into());
         world.run(30);
-        world.request(Request::Rollback { job: "web".parse().unwrap() });
+        world.request(Request::Rollback { job: "web".parse().unwrap(), to: None });
         keep(&mut world, least, 40);
         let ready = world.ledger.tasks_of(world.job("web")).filter(|(it, host)| it.is_ready(host));
         assert_eq!(ready.filter(|(task, _)| task.revision == 1).count(), undone);
@@ -439,13 +441,15 @@ fn replicas_spread_again_after_a_reboot_too_short_for_a_host_to_be_lost() {
         *host.tasks.keys().next().unwrap(),
         Phase::Declined { reason: "it is shutting down".into() },
     );
-    world.commit(Change::Report(Report {
+    world.commit(Change::Host(HostChange::Report(Report {
         host: host.name().clone(),
         incarnation: host.hello.incarnation,
         sequence: host.report_sequence + 1,
         tasks: vec![TaskStatus { task, phase, restarts: 0 }],
         notices: Vec::new(),
-    }));
+        strays: None,
+        cpu_times: Vec::new(),
+    })));
     world.silent.insert("h1".into());
     world.run(7);
     assert_eq!(world.ready("web"), ["h2"; 2]);

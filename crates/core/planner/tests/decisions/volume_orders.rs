@@ -1,12 +1,13 @@
 //! No order, silence or restore costs a replica its latest data, or lets it run twice.
 
 use tailbound_ledger::{
-    AccessChange, Outcome, Stored, VolumeOrder,
+    AccessChange, Outcome, RecoveryStep, Role, Token, VolumeOrder,
     VolumeRole::{Home, Removing, Spare},
 };
-use tailbound_model::Secret;
+use tailbound_migration::Stored;
+use tailbound_model::{Secret, UnixMillis, Version};
 use tailbound_planner::Request;
-use tailbound_wire::{Holdings, VolumeId, VolumeUse};
+use tailbound_wire::{Checksums, Holdings, Notice, NoticeKind, Source, VolumeId, VolumeUse};
 
 use crate::{
     volumes::{DB, assert_single, holding, order, report, stop, volumes},
@@ -28,11 +29,39 @@ fn on_h1() -> (World, VolumeId) {
 }
 
 fn home(world: &World) -> VolumeId {
-    world.ledger.volumes_from(None).find(|it| it.role == Home).unwrap().id.clone()
+    world.ledger.volumes_from(None).find(|it| it.role() == Home).unwrap().id.clone()
 }
 
 fn move_to(host: &str) -> VolumeOrder {
-    VolumeOrder::Move { replica: 0, to: host.parse().unwrap(), serial: None }
+    VolumeOrder::Move { replica: 0, to: host.parse().unwrap(), serial: None, unverified: false }
+}
+
+fn move_unverified(host: &str) -> VolumeOrder {
+    VolumeOrder::Move { replica: 0, to: host.parse().unwrap(), serial: None, unverified: true }
+}
+
+fn move_copy(host: &str, copy: &VolumeId) -> VolumeOrder {
+    let (to, serial) = (host.parse().unwrap(), Some(copy.serial));
+    VolumeOrder::Move { replica: 0, to, serial, unverified: false }
+}
+
+fn sources(world: &World, host: &str) -> Vec<VolumeId> {
+    world.ledger.assignment(world.host(host)).sources
+}
+
+fn reads(world: &mut World, host: &str, id: &VolumeId, source: Source) {
+    let kind = NoticeKind::SourceRead(Box::new((id.clone(), source)));
+    world.notice(host, Notice { kind, job: None, evidence: String::new() });
+}
+
+fn scale(world: &mut World, replicas: u32) {
+    accepted(world.request(Request::Scale { job: "db".parse().unwrap(), replicas }));
+    world.run(20);
+}
+
+/// The replicas whose folders `--unused` is listed to take.
+fn unused(world: &World) -> Vec<u32> {
+    world.ledger.volumes_from(None).filter(|it| it.is_unused()).map(|it| it.id.replica).collect()
 }
 
 #[track_caller]
@@ -127,7 +156,12 @@ fn unused_spares_replicas_that_may_have_been_added_after_the_backup() {
     world.run(20);
     refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
 
+    // So does a new version with the same count.
     world.accept("db v2; volumes = ['data']");
+    world.run(20);
+    refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+
+    [3, 1].into_iter().for_each(|replicas| scale(&mut world, replicas));
     accepted(order(&mut world, REMOVE_UNUSED));
     assert!(volumes(&world).iter().map(|it| it.2).eq([Home, Removing, Removing]));
 }
@@ -163,25 +197,148 @@ fn a_replica_that_returns_to_a_host_shares_no_name_with_what_it_left_there() {
 }
 
 #[test]
-fn a_copy_that_would_merge_with_a_spare_is_refused() {
-    let (mut world, first) = on_h1();
-    stop_and_move(&mut world, "h2");
-    refused(order(&mut world, move_to("h1")), "would merge");
-    let (to, serial) = ("h1".parse().unwrap(), Some(first.serial));
-    accepted(order(&mut world, VolumeOrder::Move { replica: 0, to, serial }));
-    world.accept(DB);
-    assert_eq!(given(&world, "h1").moved_from, [first.serial]);
+fn a_copy_that_no_replica_has_started_on_is_no_source_and_its_own_source_is() {
+    for (to, source) in [("h1", Source::Unverified), ("h3", Source::Reading)] {
+        let (mut world, first) = on_h1();
+        stop_and_move(&mut world, "h2");
+        refused(order(&mut world, move_to(to)), &format!("--copy {}", first.serial));
+        accepted(order(&mut world, move_copy(to, &first)));
+        world.accept(DB);
+        let given = given(&world, to);
+        assert_eq!((given.moved_from, given.source), (vec![first.serial], Some(source)));
+    }
 }
 
 #[test]
-fn a_copy_that_was_made_before_the_replica_ended_is_not_taken_for_a_fresh_one() {
+fn a_copy_is_compared_with_the_home_whenever_it_was_found_and_however_it_is_named() {
+    for is_numbered in [false, true] {
+        let (mut world, first) = on_h1();
+        has(&mut world, "h2", &[&first]);
+        stop(&mut world);
+        world.run(2);
+        let given_order = if is_numbered { move_copy("h2", &first) } else { move_to("h2") };
+        accepted(order(&mut world, given_order));
+        world.accept(DB);
+        assert_eq!(given(&world, "h2").source, Some(Source::Reading));
+        assert_eq!(sources(&world, "h1"), std::slice::from_ref(&first));
+
+        // Only the source's host can answer, and it cannot waive the check.
+        let read = Source::Read(Checksums::new());
+        reads(&mut world, "h2", &first, read.clone());
+        reads(&mut world, "h1", &first, Source::Unverified);
+        assert_eq!(given(&world, "h2").source, Some(Source::Reading));
+        reads(&mut world, "h1", &first, read.clone());
+        assert_eq!((given(&world, "h2").source, sources(&world, "h1")), (Some(read), vec![]));
+
+        // The same order has the source read again.
+        accepted(order(&mut world, move_to("h2")));
+        assert_eq!(sources(&world, "h1"), [first]);
+    }
+}
+
+#[test]
+fn the_copy_of_a_move_that_was_given_up_is_taken_as_it_lies_only_unverified() {
     let (mut world, first) = on_h1();
-    has(&mut world, "h2", &[&first]);
+    stop_and_move(&mut world, "h2");
+    let copy = home(&world);
+    accepted(order(&mut world, move_copy("h1", &first)));
+    refused(order(&mut world, move_copy("h2", &copy)), "add --unverified");
+    // The original has no number of its own now.
+    refused(order(&mut world, move_to("h2")), "Start it there first");
+
+    let (to, serial) = ("h2".parse().unwrap(), Some(copy.serial));
+    accepted(order(&mut world, VolumeOrder::Move { replica: 0, to, serial, unverified: true }));
+}
+
+#[test]
+fn after_a_restore_a_copy_that_was_found_is_compared_with_an_original_that_the_backup_knows() {
+    let (mut world, first) = on_h1();
     stop(&mut world);
     world.run(2);
-    has(&mut world, "h3", &[&first]);
-    refused(order(&mut world, move_to("h2")), "would merge");
-    accepted(order(&mut world, move_to("h3")));
+    world.ledger.begin_epoch(1);
+    ["h1", "h2"].into_iter().for_each(|host| has(&mut world, host, &[&first]));
+    accepted(order(&mut world, move_copy("h2", &first)));
+    assert_eq!(sources(&world, "h1"), std::slice::from_ref(&first));
+
+    // Of two that it does not know, either may be the original.
+    let mut world = World::new(2, 4.0);
+    world.ledger.begin_epoch(1);
+    ["h1", "h2"].into_iter().for_each(|host| has(&mut world, host, &[&first]));
+    accepted(order(&mut world, move_copy("h2", &first)));
+    assert_eq!(sources(&world, "h1"), []);
+}
+
+#[test]
+fn a_copy_that_its_host_has_accepted_is_compared_again_only_by_a_new_move() {
+    let (mut world, first) = on_h1();
+    stop_and_move(&mut world, "h2");
+    // The host has renamed it, and then failed to launch the program.
+    let accepted_copy = home(&world);
+    has(&mut world, "h2", &[&accepted_copy]);
+    refused(order(&mut world, move_to("h2")), &format!("--copy {}", first.serial));
+    accepted(order(&mut world, move_copy("h2", &first)));
+    world.accept(DB);
+    let VolumeUse { id, moved_from, source, .. } = given(&world, "h2");
+    assert!(id > accepted_copy);
+    assert_eq!((moved_from, source), (vec![first.serial], Some(Source::Reading)));
+}
+
+#[test]
+fn the_silence_of_a_sources_host_verifies_nothing() {
+    let (mut world, _) = on_h1();
+    stop_and_move(&mut world, "h2");
+    world.silent.insert("h1".into());
+    world.run(40);
+    world.accept(DB);
+    assert_eq!(given(&world, "h2").source, Some(Source::Reading));
+    accepted(order(&mut world, move_unverified("h2")));
+    assert_eq!(given(&world, "h2").source, Some(Source::Unverified));
+
+    let (mut world, _) = on_h1();
+    world.silent.insert("h1".into());
+    world.run(40);
+    refused(order(&mut world, move_to("h2")), "add --unverified");
+    accepted(order(&mut world, move_unverified("h2")));
+}
+
+#[test]
+fn unused_never_takes_the_source_of_a_move_that_was_not_verified() {
+    let ends: [fn(&mut World); 3] = [
+        |world| accepted(order(world, move_unverified("h2"))),
+        |world| accepted(order(world, VolumeOrder::Abandon { replica: 0 })),
+        // The waiver may have come after the backup.
+        |world| {
+            world.ledger.begin_epoch(1);
+            accepted(resume(world, true));
+            world.run(2);
+        },
+    ];
+    for end in ends {
+        let (mut world, first) = on_h1();
+        stop_and_move(&mut world, "h2");
+        accepted(order(&mut world, REMOVE_UNUSED));
+        end(&mut world);
+        world.accept(DB);
+        world.run(5);
+        order(&mut world, REMOVE_UNUSED);
+        assert_eq!((removals(&world, "h1"), volumes(&world)[0].2), (vec![], Spare));
+
+        let serial = first.serial;
+        accepted(order(&mut world, VolumeOrder::RemoveSpare { replica: 0, serial, host: None }));
+        assert_eq!(removals(&world, "h1"), [first]);
+    }
+}
+
+#[test]
+fn the_source_of_an_unverified_move_goes_only_with_its_copy_until_the_replica_has_started() {
+    let (mut world, first) = on_h1();
+    stop(&mut world);
+    world.run(2);
+    accepted(order(&mut world, move_unverified("h2")));
+    let by_number = VolumeOrder::RemoveSpare { replica: 0, serial: first.serial, host: None };
+    refused(order(&mut world, by_number), "has yet to start");
+    accepted(order(&mut world, REMOVE));
+    assert_eq!(removals(&world, "h1"), [first]);
 }
 
 #[test]
@@ -241,9 +398,8 @@ fn so_is_one_that_was_found_before_the_replicas_task_ended() {
     stop(&mut world);
     world.run(2);
     refused(order(&mut world, REMOVE_UNUSED), "--copy");
-    refused(order(&mut world, move_to("h2")), "If it is the data");
-    let to = "h2".parse().unwrap();
-    accepted(order(&mut world, VolumeOrder::Move { replica: 0, to, serial: Some(first.serial) }));
+    accepted(order(&mut world, move_copy("h2", &first)));
+    assert_eq!(sources(&world, "h1"), [first]);
 }
 
 #[test]
@@ -272,10 +428,28 @@ fn unused_spares_the_replicas_of_a_version_that_was_rolled_back() {
     world.run(90);
     world.accept("db v2; volumes = ['data']; replicas = 3");
     world.run(5);
-    accepted(world.request(Request::Rollback { job: "db".parse().unwrap() }));
+    accepted(world.request(Request::Rollback { job: "db".parse().unwrap(), to: None }));
     world.run(30);
     assert_eq!((world.tasks("db").len(), volumes(&world).len()), (1, 3));
     refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+
+    // No user has ever scaled the third away.
+    scale(&mut world, 2);
+    refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+    scale(&mut world, 1);
+    assert_eq!(unused(&world), [1]);
+    accepted(order(&mut world, REMOVE_UNUSED));
+    assert!(volumes(&world).iter().map(|it| it.2).eq([Home, Removing, Home]));
+}
+
+#[test]
+fn a_replica_that_is_wanted_again_is_not_unused() {
+    let (mut world, _) = on_h1();
+    [3, 1].into_iter().for_each(|replicas| scale(&mut world, replicas));
+    assert_eq!(unused(&world), [1, 2]);
+    scale(&mut world, 2);
+    stop(&mut world);
+    assert_eq!(unused(&world), [2]);
 }
 
 #[test]
@@ -452,43 +626,112 @@ fn no_order_passes_while_a_process_that_a_restore_forgot_has_the_volumes() {
     }
 }
 
-/// Has a server of disk format 2 move the replica, and then upgrades it.
-fn move_in_format_2(world: &mut World, to: &str) {
-    let request = Request::Volumes { job: "db".parse().unwrap(), order: move_to(to) };
-    let mut draft = world.draft();
-    draft.push(world.plan(&request));
-    // What format 2 stored is the first variant, and the start of a ledger.
-    let snapshot = postcard::to_stdvec(&(0u8, &world.ledger)).unwrap();
-    let mut server: Stored = postcard::from_bytes(&snapshot).unwrap();
-    let entry = postcard::to_stdvec(&draft.finish()).unwrap();
-    server.apply_format_2(world.ledger.version().index + 1, &entry).unwrap();
-    world.ledger = server.ledger().clone();
+/// What a server of disk format 2 stored once it had moved the stopped replica from h1 to h2.
+const MOVED_IN_FORMAT_2: &[u8] = include_bytes!("moved-in-format-2");
+
+#[test]
+fn a_move_from_before_the_upgrade_is_verified_and_unused_leaves_its_source() {
+    let (mut world, id) = on_h1();
+    stop(&mut world);
+    world.run(2);
+    world.ledger = Stored::decode_earlier(2, MOVED_IN_FORMAT_2).unwrap().ledger().clone();
+    assert_eq!(volumes(&world), [(0, "h1".into(), Spare), (0, "h2".into(), Home)]);
+    // It may be half a copy.
+    has(&mut world, "h2", &[&id]);
+    world.accept(DB);
+    assert_eq!(given(&world, "h2").source, Some(Source::Reading));
+    assert_eq!(sources(&world, "h1"), std::slice::from_ref(&id));
+
+    // An agent of the earlier release may have started it.
+    world.run(5);
+    refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+    stop(&mut world);
+    world.run(2);
+    accepted(order(&mut world, REMOVE));
+    assert_eq!(removals(&world, "h1"), [id]);
+}
+
+/// A restored cluster whose backup has a token and these relays, and whose hosts have all reported.
+fn restored_with_relays(relays: &[&str], has_list: bool) -> World {
+    let mut world = World::new(1, 4.0);
+    let token = |name: &str| Token {
+        team: None,
+        name: name.into(),
+        role: Role::Admin,
+        created: UnixMillis(0),
+        expires: None,
+    };
+    access(&mut world, AccessChange::AddToken([1; 32], token("old")));
+    for relay in relays {
+        access(
+            &mut world,
+            AccessChange::Enrol { node: format!("relay/{relay}"), key: "key".into() },
+        );
+    }
+    world.ledger.begin_epoch(1);
+    world.ledger.await_lists(has_list);
+    world.ledger.suspend_tokens([2; 32], token("new"));
+    has(&mut world, "h1", &[]);
+    assert!(!world.ledger.is_suspended(&[2; 32]));
+    world
+}
+
+fn access(world: &mut World, change: AccessChange) {
+    accepted(world.request(Request::Access(change)));
 }
 
 #[test]
-fn the_source_of_a_move_from_before_the_upgrade_stays_until_the_replica_has_run_on_the_copy() {
-    for runs in [true, false] {
-        let (mut world, id) = on_h1();
-        stop(&mut world);
-        world.run(2);
-        move_in_format_2(&mut world, "h2");
-        assert_eq!(volumes(&world), [(0, "h1".into(), Spare), (0, "h2".into(), Home)]);
-        accepted(order(&mut world, REMOVE_UNUSED));
-        // It may be half a copy.
-        has(&mut world, "h2", &[&id]);
-        assert_eq!(removals(&world, "h1"), []);
-
-        let told = |world: &World| world.ledger.assignment(world.host("h1")).version;
-        let before = told(&world);
-        if runs {
-            world.accept(DB);
-            world.run(5);
-        } else {
-            accepted(order(&mut world, REMOVE));
-        }
-        assert_eq!(removals(&world, "h1"), [id]);
-        assert_ne!(told(&world), before);
+fn tokens_and_volumes_wait_for_the_list_of_every_relay_that_is_not_revoked() {
+    let listed = |relay: &str| AccessChange::Recover(RecoveryStep::Listed(relay.into()));
+    for last in [listed("r2"), AccessChange::RevokeNode("relay/r2".into())] {
+        let mut world = restored_with_relays(&["r1", "r2"], true);
+        access(&mut world, listed("r1"));
+        access(&mut world, listed("newer"));
+        assert!(world.ledger.is_suspended(&[1; 32]));
+        refused(resume(&mut world, false), "backup: r2.");
+        access(&mut world, last);
+        assert!(!world.ledger.is_suspended(&[1; 32]));
+        accepted(resume(&mut world, false));
     }
+}
+
+#[test]
+fn a_relay_that_enrolled_again_after_the_backup_is_still_awaited() {
+    let mut world = restored_with_relays(&["r1", "r2"], true);
+    let rekeyed = Version { epoch: 0, index: 1_000 };
+    access(&mut world, AccessChange::KeepNodeRevoked("relay/r2".into(), rekeyed));
+    access(&mut world, AccessChange::Recover(RecoveryStep::Listed("r1".into())));
+    assert!(world.ledger.is_suspended(&[1; 32]));
+    refused(resume(&mut world, false), "backup: r2.");
+    access(&mut world, AccessChange::Recover(RecoveryStep::Listed("r2".into())));
+    assert!(!world.ledger.is_suspended(&[1; 32]));
+}
+
+#[test]
+fn with_no_list_at_all_tokens_and_volumes_each_need_an_admins_order() {
+    let mut world = restored_with_relays(&["r1"], false);
+    access(&mut world, AccessChange::RevokeNode("relay/r1".into()));
+    // A recovery learns nothing from the list that the restored server has signed since.
+    world.ledger.begin_epoch(2);
+    world.ledger.await_lists(true);
+    has(&mut world, "h1", &[]);
+    assert!(world.ledger.is_suspended(&[1; 32]));
+    access(&mut world, AccessChange::Recover(RecoveryStep::ResumeTokens));
+    assert!(!world.ledger.is_suspended(&[1; 32]));
+    refused(resume(&mut world, false), "no server or relay remembers");
+    accepted(resume(&mut world, true));
+}
+
+#[test]
+fn volumes_wait_for_a_host_that_only_a_list_names() {
+    let mut world = restored_with_relays(&[], true);
+    let hosts = ["h1", "h2"].map(|host| host.parse().unwrap());
+    let step = world.ledger.expect_hosts(&hosts, Version::default()).unwrap();
+    access(&mut world, AccessChange::Recover(step));
+    refused(resume(&mut world, false), "are not back: h2.");
+    world.register(2, 4.0, 1);
+    has(&mut world, "h2", &[]);
+    accepted(resume(&mut world, false));
 }
 
 #[test]
@@ -498,11 +741,11 @@ fn after_a_restore_a_host_is_drained_only_once_it_has_said_that_it_runs_nothing(
     crate::turns::drain(&mut world, "h1");
     let is_drained = |world: &World| world.ledger.is_drained(world.host("h1"));
     assert!(!is_drained(&world));
-    report(&mut world, "h1", |world| Holdings {
-        is_stopping_forgotten: true,
-        ..holding(world, &[])
-    });
-    assert!(!is_drained(&world));
     has(&mut world, "h1", &[]);
-    assert!(is_drained(&world));
+    assert!(!is_drained(&world));
+    for strays in [1, 0] {
+        world.strays = strays;
+        world.hear_from("h1");
+        assert_eq!(is_drained(&world), strays == 0);
+    }
 }

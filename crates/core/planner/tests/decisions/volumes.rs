@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tailbound_ledger::{
-    Change, Conflict, Grant, Intent, JobState, Outcome, Refusal, VolumeOrder, VolumeRole,
+    Change, Conflict, Grant, Intent, JobChange, JobState, Outcome, Refusal, VolumeOrder, VolumeRole,
 };
 use tailbound_planner::Request;
 use tailbound_wire::{Holdings, Notice, NoticeKind, VolumeId};
@@ -30,7 +30,8 @@ pub fn stop(world: &mut World) {
 /// Each folder's replica, host and role.
 pub fn volumes(world: &World) -> Vec<(u32, String, VolumeRole)> {
     let all = world.ledger.volumes_from(None);
-    all.map(|it| (it.id.replica, world.ledger.host(it.host).name().to_string(), it.role)).collect()
+    all.map(|it| (it.id.replica, world.ledger.host(it.host).name().to_string(), it.role()))
+        .collect()
 }
 
 /// What a host would report that has these folders, all of them this cluster's.
@@ -106,7 +107,7 @@ fn a_rollback_does_not_wait_for_a_silent_home() {
     world.run(15);
     world.silent.insert(world.ready("db").remove(0));
     world.run(30);
-    world.request(Request::Rollback { job: "db".parse().unwrap() });
+    world.request(Request::Rollback { job: "db".parse().unwrap(), to: None });
     let good = |world: &World| world.tasks("db").iter().filter(|task| task.revision == 1).count();
     world.run(10);
     assert_eq!((good(&world), world.ready("db").len()), (2, 2));
@@ -216,6 +217,7 @@ fn the_ledger_itself_grants_no_second_copy() {
         let (job, host) = (world.job("db").id, world.host(host).id);
         let (inherits, follows, replaces, reason) = Default::default();
         let grant = Grant {
+            despite: Box::default(),
             job,
             index: 0,
             host,
@@ -225,7 +227,7 @@ fn the_ledger_itself_grants_no_second_copy() {
             replaces,
             reason,
         };
-        assert_eq!(world.commit(Change::Grant(grant)), Outcome::Conflict(conflict));
+        assert_eq!(world.commit(Change::Job(JobChange::Grant(grant))), Outcome::Conflict(conflict));
     }
 }
 
@@ -241,7 +243,8 @@ fn an_operator_can_abandon_a_silent_hosts_volumes_and_go_back_to_them() {
     assert!(world.ready("db").len() == 1 && world.tasks("db")[0].volume != serial);
     assert_eq!(volumes(&world)[0], (0, home.clone(), VolumeRole::Spare));
 
-    let back = VolumeOrder::Move { replica: 0, to: home.parse().unwrap(), serial };
+    let back =
+        VolumeOrder::Move { replica: 0, to: home.parse().unwrap(), serial, unverified: false };
     let Outcome::Refused(refusal) = order(&mut world, back.clone()) else { panic!() };
     assert!(refusal.to_string().contains("still runs"), "{refusal}");
     stop(&mut world);

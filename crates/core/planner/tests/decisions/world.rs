@@ -7,17 +7,17 @@ use std::{
 };
 
 use tailbound_ledger::{
-    Change, Command, Draft, Host, Job, Ledger, NoRoom, Outcome, Receipt, Refusal, Task,
+    Change, Command, Draft, Host, HostChange, Job, Ledger, NoRoom, Outcome, Receipt, Refusal, Task,
 };
 use tailbound_model::{
     Class, Incarnation, Memory, Millicores, Mono, Origin, Point, Profile, Resource, Resources,
     TaskId, UnixMillis,
 };
-use tailbound_planner::{Dispatcher, Fleet, Planner, Request, Survey, Tenure};
+use tailbound_planner::{Budgets, Dispatcher, Fleet, Planner, Request, Survey, Tenure};
 use tailbound_wire::{
-    BatchUse, BudgetState, Desired, Digest, Doubt, Ending, ErrorBudget, Ground, Hello, Notice,
-    NoticeKind, Phase, Report, Resident, Restraint, Tail, TaskAssignment, TaskStatus, TestEnd,
-    TestResult, Throttle, Work,
+    Absence, Alive, BatchUse, BudgetState, Desired, Digest, Doubt, Ending, ErrorBudget, Ground,
+    Hello, Notice, NoticeKind, Phase, Report, Resident, Restraint, Strays, Tail, TaskAssignment,
+    TaskStatus, TestEnd, TestResult, Throttle, Work,
 };
 
 const STEP: Duration = Duration::from_millis(250);
@@ -35,6 +35,10 @@ pub struct Program {
     pub reply_bytes: u64,
     pub tail: f32,
     pub worst: f32,
+    /// What each core of batch work on its host adds to `tail`.
+    pub slowed: f32,
+    /// If it is batch work: how many times over its cores count for that, and for the CPU time of requests.
+    pub weight: f64,
     /// Its error budget, if it is not over target or failing now.
     pub budget: ErrorBudget,
     pub doubt: Option<Doubt>,
@@ -49,9 +53,13 @@ pub struct Program {
     pub starts: bool,
     /// Whether it opens its port.
     pub listens: bool,
+    /// Whether its host can read any of its answers.
+    pub readable: bool,
     /// Whether its host ever reports it running.
     pub heard: bool,
     pub exit: Option<bool>,
+    /// The seconds after which a task succeeds: the first, and up to the second more.
+    pub lasts: Option<(u64, u64)>,
 }
 
 pub const IDLE: Program = Program {
@@ -63,6 +71,8 @@ pub const IDLE: Program = Program {
     reply_bytes: 0,
     tail: 0.0,
     worst: 0.0,
+    slowed: 0.0,
+    weight: 1.0,
     budget: ErrorBudget::UNSPENT,
     doubt: None,
     workers: None,
@@ -72,8 +82,10 @@ pub const IDLE: Program = Program {
     disk: 0,
     starts: true,
     listens: true,
+    readable: true,
     heard: true,
     exit: None,
+    lasts: None,
 };
 pub const HEALTHY: Program = Program { cores: 0.75, requests: 100, tail: 0.4, worst: 0.5, ..IDLE };
 
@@ -99,6 +111,12 @@ pub struct World {
     /// How every program behaves on these hosts instead.
     pub on_host: BTreeMap<String, Program>,
     pub silent: BTreeSet<String>,
+    /// Hosts whose agents measure nothing while they are silent.
+    pub paused: BTreeSet<String>,
+    /// How these hosts' replies fare on the network.
+    pub delivery: BTreeMap<String, tailbound_wire::Delivery>,
+    /// Whose fault the server takes their silence for. By default it is theirs if they are a minority.
+    pub absence: Option<Absence>,
     /// Hosts whose digests say that their agent is blocked.
     pub blocked: BTreeSet<String>,
     /// Hosts on which no program starts.
@@ -107,6 +125,8 @@ pub struct World {
     pub allowed: BTreeMap<(String, String), f32>,
     /// Bytes a second, on every host.
     pub link_rate: Option<u64>,
+    /// What each host's router uses.
+    pub router_cpu: Millicores,
     /// Hosts that hold each best-effort job to this many cores, as part of a cap on all of them.
     pub capped: BTreeMap<String, f32>,
     /// How sure they are that this is needed.
@@ -119,10 +139,13 @@ pub struct World {
     pub report_lost: bool,
     /// Whether tasks that are told to stop run on.
     pub lingering: bool,
+    /// How many tasks each host runs that its assignment does not name.
+    pub strays: u32,
     /// Of the hosts that register from now on.
     pub threads_per_core: Option<f32>,
     /// What every task is given as its `PORT`.
     pub port: u16,
+    pub budgets: Budgets,
     planner: Planner,
     dispatcher: Dispatcher,
     tenure: Tenure,
@@ -140,18 +163,24 @@ impl World {
             programs: BTreeMap::new(),
             on_host: BTreeMap::new(),
             silent: BTreeSet::new(),
+            paused: BTreeSet::new(),
+            delivery: BTreeMap::new(),
+            absence: None,
             blocked: BTreeSet::new(),
             crashing: BTreeSet::new(),
             allowed: BTreeMap::new(),
             link_rate: None,
+            router_cpu: Millicores(0),
             capped: BTreeMap::new(),
             cap_confidence: 0.9,
             cap_ground: Ground::TotalUse,
             virtio: false,
             port: 80,
+            budgets: Budgets::default(),
             clock_ahead: 0,
             report_lost: false,
             lingering: false,
+            strays: 0,
             threads_per_core: None,
             ledger,
             now,
@@ -163,8 +192,21 @@ impl World {
         world
     }
 
+    /// A new start of an agent, which finds no task alive.
     pub fn register(&mut self, number: u32, cores: f64, incarnation: u64) -> Outcome {
-        self.commit(Change::Register(Hello {
+        self.adopt(number, cores, incarnation, &[])
+    }
+
+    /// A new start of an agent, which finds these tasks alive and ready.
+    pub fn adopt(
+        &mut self,
+        number: u32,
+        cores: f64,
+        incarnation: u64,
+        alive: &[TaskId],
+    ) -> Outcome {
+        let alive = alive.iter().map(|id| (*id, Alive { pid: None, ready: true }));
+        self.commit(Change::Host(HostChange::Register(Hello {
             host: format!("h{number}").parse().unwrap(),
             incarnation: Incarnation(incarnation),
             address: "127.0.0.1".into(),
@@ -173,7 +215,10 @@ impl World {
             threads_per_core: self.threads_per_core,
             missing_controls: Vec::new(),
             virtio: self.virtio,
-        }))
+            version: tailbound_model::cluster_version::LATEST,
+            router_port: 0,
+            alive: Some(alive.collect()),
+        })))
     }
 
     pub fn survey(&self) -> Survey<'_> {
@@ -256,7 +301,7 @@ impl World {
 
     /// Commits the host's report, and gives the planner no turn.
     pub fn hear_from(&mut self, host: &str) {
-        self.commit(Change::Report(self.report(self.host(host))));
+        self.commit(Change::Host(HostChange::Report(self.report(self.host(host)))));
     }
 
     /// Takes a digest of the host, with no report.
@@ -267,7 +312,7 @@ impl World {
     pub fn notice(&mut self, host: &str, notice: Notice) {
         let mut report = blank_report(self.host(host));
         report.notices.push((report.sequence, notice));
-        self.commit(Change::Report(report));
+        self.commit(Change::Host(HostChange::Report(report)));
     }
 
     /// Lets a long time pass in which nothing happens.
@@ -282,17 +327,42 @@ impl World {
 
     pub fn run_checking(&mut self, seconds: u32, mut check: impl FnMut(&World)) {
         for step in 0..seconds * 4 {
-            self.now = self.now + STEP;
-            if step % 4 == 3 {
-                let digests: Vec<_> = self.heard().map(|host| self.digest(host)).collect();
-                digests.into_iter().for_each(|it| self.fleet.observe(Arc::new(it), self.now));
-            }
-            self.run_batch_lane();
-            let mut draft = self.draft();
-            self.planner.reconcile(&mut draft, &self.fleet, self.now);
-            self.propose(draft);
+            self.take_step(step);
             check(self);
         }
+    }
+
+    /// Stops right after the first step at which `is_done`, which must come within `seconds`.
+    pub fn run_until(&mut self, seconds: u32, is_done: impl Fn(&World) -> bool) {
+        let came = (0..seconds * 4).any(|step| {
+            self.take_step(step);
+            is_done(self)
+        });
+        assert!(came, "it did not happen in {seconds} s");
+    }
+
+    fn take_step(&mut self, step: u32) {
+        self.now = self.now + STEP;
+        if step % 4 == 3 {
+            let digests: Vec<_> = self.heard().map(|host| self.digest(host)).collect();
+            digests.into_iter().for_each(|it| self.fleet.observe(Arc::new(it), self.now));
+            self.keep_budgets();
+        }
+        self.run_batch_lane();
+        let mut draft = self.draft();
+        self.planner.reconcile(&mut draft, &self.fleet, self.now);
+        self.propose(draft);
+    }
+
+    /// The silent hosts are heard again, and the reconciler runs before the batch lane does.
+    pub fn return_between_patrols(&mut self) {
+        self.silent.clear();
+        self.now = self.now + Duration::from_secs(1);
+        let digests: Vec<_> = self.heard().map(|host| self.digest(host)).collect();
+        digests.into_iter().for_each(|it| self.fleet.observe(Arc::new(it), self.now));
+        let mut draft = self.draft();
+        self.planner.reconcile(&mut draft, &self.fleet, self.now);
+        self.propose(draft);
     }
 
     /// Another server leads for `seconds`, in which this one only measures. Then it takes over.
@@ -307,15 +377,20 @@ impl World {
 
     /// Commits the reports of all hosts that are heard, and whatever the dispatcher then decides.
     pub fn run_batch_lane(&mut self) {
+        let is_minority = 2 * self.silent.len() < (self.ledger.host_slots() as usize).max(3);
+        let absence =
+            self.absence.unwrap_or(if is_minority { Absence::Own } else { Absence::Unclear });
+        let absences = self.silent.iter().map(|name| (name.parse().unwrap(), absence));
+        Arc::make_mut(&mut self.fleet.silences).absences = absences.collect();
         let mut draft = self.draft();
         for host in self.heard() {
-            draft.push(Change::Report(self.report(host)));
+            draft.push(Change::Host(HostChange::Report(self.report(host))));
         }
         self.dispatcher.dispatch(&mut draft, &self.fleet, self.now);
         self.propose(draft);
     }
 
-    fn heard(&self) -> impl Iterator<Item = &Host> {
+    pub fn heard(&self) -> impl Iterator<Item = &Host> {
         self.ledger.hosts_after("").filter(|host| !self.silent.contains(host.name().as_str()))
     }
 
@@ -326,24 +401,31 @@ impl World {
     }
 
     fn report(&self, host: &Host) -> Report {
-        let statuses = self.ledger.assignment(host).tasks.into_iter().map(|(id, task)| {
-            let mut program = self.program(&task);
-            program.starts &= !self.crashing.contains(host.name().as_str());
-            let phase = match (task.desired, program.exit) {
-                (Desired::Stop, _) => Phase::Ended(Ending::Stopped),
-                _ if !program.starts => Phase::Backoff { reason: "exit code 1".into() },
-                (_, Some(true)) => Phase::Ended(Ending::Succeeded),
-                (_, Some(false)) => Phase::Ended(Ending::Failed("exit code 1".into())),
-                _ => Phase::Running {
-                    pid: None,
-                    port: self.port,
-                    ports: BTreeMap::new(),
-                    ready: true,
-                    trouble: None,
-                },
-            };
-            TaskStatus { task: id, phase, restarts: if program.starts { 0 } else { 3 } }
-        });
+        let placed = self.ledger.assignment(host).tasks.into_iter();
+        let statuses =
+            placed.filter(|(_, task)| task.desired != Desired::Standby).map(|(id, task)| {
+                let mut program = self.program(&task);
+                program.starts &= !self.crashing.contains(host.name().as_str());
+                let held = host.tasks.get(&id).unwrap_or_else(|| &host.standby[&id]);
+                let age = self.ledger.stamp().steady.since(held.assigned).as_secs();
+                if program.lasts.is_some_and(|(least, more)| age >= least + id.0 * 7 % (more + 1)) {
+                    program.exit = Some(true);
+                }
+                let phase = match (task.desired, program.exit) {
+                    (Desired::Stop | Desired::Recalled, _) => Phase::Ended(Ending::Stopped),
+                    _ if !program.starts => Phase::Backoff { reason: "exit code 1".into() },
+                    (_, Some(true)) => Phase::Ended(Ending::Succeeded),
+                    (_, Some(false)) => Phase::Ended(Ending::Failed("exit code 1".into())),
+                    _ => Phase::Running {
+                        pid: None,
+                        port: self.port,
+                        ports: BTreeMap::new(),
+                        ready: true,
+                        trouble: None,
+                    },
+                };
+                TaskStatus { task: id, phase, restarts: if program.starts { 0 } else { 3 } }
+            });
         let tasks = self.ledger.assignment(host).tasks;
         let heard = |status: &TaskStatus| {
             let task = &tasks[&status.task];
@@ -352,7 +434,9 @@ impl World {
         let results = tasks.iter().filter(|(_, task)| task.load_test.is_some());
         let results = results.filter_map(|(id, task)| test_result(*id, self.program(task)));
         let notices = results.map(|notice| (host.report_sequence + 1, notice)).collect();
-        Report { tasks: statuses.filter(heard).collect(), notices, ..blank_report(host) }
+        let under = self.ledger.assignment(host).version;
+        let strays = Some(Strays { under, count: self.strays });
+        Report { tasks: statuses.filter(heard).collect(), notices, strays, ..blank_report(host) }
     }
 
     fn add_batch_use(&self, digest: &mut Digest, task: &TaskAssignment) {
@@ -379,14 +463,28 @@ impl World {
         });
     }
 
+    fn slowed(&self, task: &TaskAssignment, host: &Host) -> f32 {
+        let each = self.program(task).slowed;
+        if each == 0.0 {
+            return 0.0;
+        }
+        let tasks = self.ledger.assignment(host).tasks.into_iter();
+        let batch = tasks.filter(|(_, it)| it.template.class == Class::BestEffort);
+        batch.map(|(_, it)| self.program(&it)).map(|it| each * (it.cores * it.weight) as f32).sum()
+    }
+
     fn digest(&self, host: &Host) -> Digest {
         let assignment = self.ledger.assignment(host);
         let mut digest =
             Digest::idle(host.name().clone(), host.hello.incarnation, assignment.version);
-        digest.link_rate = self.link_rate;
+        (digest.link_rate, digest.router_cpu) = (self.link_rate, self.router_cpu);
+        digest.delivery = self.delivery.get(host.name().as_str()).copied();
+        if !self.paused.contains(host.name().as_str()) {
+            digest.number = self.now.since(Mono(0)).as_secs() as u32;
+        }
         digest.blocked = self.blocked.contains(host.name().as_str());
         digest.awaited_report = if self.report_lost { u64::MAX } else { 0 };
-        for (id, task) in assignment.tasks {
+        for (id, task) in assignment.tasks.into_iter().filter(|it| host.tasks.contains_key(&it.0)) {
             let Program {
                 budget,
                 workers,
@@ -401,6 +499,8 @@ impl World {
                 syncs,
                 ..
             } = self.on_host.get(host.name().as_str()).copied().unwrap_or(self.program(&task));
+            let slowed = self.slowed(&task, host);
+            let (tail, cores) = (tail + slowed, cores * f64::from(1.0 + slowed));
             let (job, cpu) = (task.job, Millicores::from_cores(cores));
             if task.template.class == Class::BestEffort {
                 self.add_batch_use(&mut digest, &task);
@@ -411,6 +511,8 @@ impl World {
             let budget = if tail > 1.0 || failed > 0 { BREACHED } else { budget };
             let mean_span_us = (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32;
             digest.closed.extend((!self.program(&task).listens).then_some(id));
+            let has_succeeded = self.program(&task).readable && requests > failed;
+            digest.unverified.extend((!has_succeeded).then_some(id));
             digest.workers.extend(workers.map(|count| (id, count)));
             let tail = match requests {
                 0 if cores > 0.5 => Tail::Unmeasured,
@@ -440,6 +542,7 @@ impl World {
             };
             digest.residents.extend((task.template.class == Class::Guaranteed).then_some(resident));
         }
+        digest.batch.iter_mut().filter(|_| assignment.freeze_batch).for_each(|it| it.allowed = 0.0);
         let supply = host.budget.cpu - digest.committed_cpu;
         if digest.best_effort_cpu > supply {
             let share = supply.cores() / digest.best_effort_cpu.cores();
@@ -479,13 +582,15 @@ fn test_result(task: TaskId, program: Program) -> Option<Notice> {
     Some(Notice { kind, job: None, evidence: String::new() })
 }
 
-fn blank_report(host: &Host) -> Report {
+pub fn blank_report(host: &Host) -> Report {
     Report {
         host: host.name().clone(),
         incarnation: host.hello.incarnation,
         sequence: host.report_sequence + 1,
         tasks: Vec::new(),
         notices: Vec::new(),
+        strays: None,
+        cpu_times: Vec::new(),
     }
 }
 

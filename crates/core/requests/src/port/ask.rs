@@ -1,15 +1,15 @@
 //! One request that waits, and its clock.
 //!
 //! The clock runs while the client waits for the service. Time is the client's only if that was seen.
-//! Time that may be either's is kept apart as doubt, and a request that it could make late is unknown.
+//! Time that may be either's is kept apart as doubt, and lies between its least and its greatest duration.
 
 use std::time::Duration;
 
 use tailbound_model::Mono;
 
 use super::{
-    Exchange,
-    flow::{AT_ONCE, Excuse, Excused, Flow, LEAST_PAUSE, PROBED},
+    Exchange, Outcome, Sight,
+    flow::{AT_ONCE, Excused, Flow, LEAST_PAUSE, PROBED},
 };
 use crate::protocol::Call;
 
@@ -53,12 +53,14 @@ pub(crate) enum Hold {
     Word = 4,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {
     #[default]
     Waiting,
     /// It has been counted as never answered.
     GivenUp,
+    /// It has been counted as answered in time, and may yet fail.
+    Streaming,
     /// It has been counted, and only keeps its place in the queue.
     Counted,
 }
@@ -74,6 +76,8 @@ pub(crate) struct Ask {
     pub expects: Expects,
     /// Whether it is no request, and only delays the next.
     pub prelude: bool,
+    /// Whether it counts for nothing: the job's filter leaves it out, or it is meant to wait.
+    pub is_excluded: bool,
     /// Whether it may have been the client's goodbye, which needs no answer.
     pub may_be_goodbye: bool,
     /// Whether it may be worse than it seems, and so cannot be called good.
@@ -91,7 +95,11 @@ pub(crate) struct Ask {
     pub since: Mono,
     /// When the latest of its reply left.
     pub replied: Option<Mono>,
+    /// The size of its reply so far.
+    pub bytes: u32,
     pub record: Exchange,
+    /// Whether its reply has been seen to wait for its client.
+    pub(super) cut_short: bool,
     pub(super) stage: Stage,
     /// Whether its client closed its side within the target, and so may have left.
     pub(super) left: bool,
@@ -103,8 +111,8 @@ pub(crate) struct Ask {
     was_behind: bool,
     /// Whether such a reply has stopped, though the client would take more.
     stalled: bool,
-    /// The pause before the latest of its reply, in microseconds, if that was put down to the service.
-    own_pause: u32,
+    /// The pause before the latest of its reply, in microseconds: what was put down to the service, and doubted.
+    last_pause: [u32; 2],
     /// The time off its clock that may have been the service's, in microseconds.
     unsure: u32,
     /// Likewise for a wait that has yet to be judged, and is still on its clock.
@@ -127,7 +135,12 @@ impl Ask {
     /// Whether its clock runs.
     pub(super) fn is_due(&self) -> bool {
         let is_sending = self.may_be_over() || (self.filled && !self.stalled);
-        self.waits() && self.stage != Stage::Counted && !is_sending
+        self.waits() && self.stage <= Stage::GivenUp && !is_sending
+    }
+
+    /// Whether it is a request that has yet to be counted.
+    pub(super) fn is_uncounted(&self) -> bool {
+        self.stage == Stage::Waiting && !self.prelude && !self.is_excluded
     }
 
     pub fn may_be_over(&self) -> bool {
@@ -137,8 +150,10 @@ impl Ask {
     /// Its record, if it ended `at` that time.
     pub(super) fn ending(&self, at: Mono) -> Exchange {
         let took = self.record.took + at.since(self.since + from_micros(self.pending));
-        let cut_short = self.record.cut_short || self.was_behind;
-        Exchange { answered: at, took, cut_short, ..self.record }
+        let Exchange { outcome, sight, .. } = self.record;
+        let is_open = self.may_be_bad || outcome == Outcome::Unanswered || sight == Sight::Shared;
+        let longest = if is_open { Duration::MAX } else { self.longest(at) };
+        Exchange { answered: at, took, longest, ..self.record }
     }
 
     /// The most that the service may have taken, if it ended `at` that time.
@@ -213,9 +228,8 @@ impl Ask {
         self.holds = after;
     }
 
-    /// Notes `bytes` of its reply, and takes its wait for the client off its clock. Returns whether
-    /// there was one.
-    pub(super) fn reply(&mut self, at: Mono, bytes: usize, flow: &Flow) -> bool {
+    /// Notes `bytes` of its reply, and takes its wait for the client off its clock.
+    pub(super) fn reply(&mut self, at: Mono, bytes: usize, flow: &Flow) {
         let is_behind = self.is_behind(flow.sent_before);
         if is_behind && self.is_interleaved {
             self.doubt(at, self.backlog(flow)[1]);
@@ -223,30 +237,22 @@ impl Ask {
             self.catch_up(at, flow);
         }
         self.pending = 0;
-        self.record.cut_short |= self.was_behind;
+        self.cut_short |= self.was_behind;
         let pause = self.replied.filter(|_| !is_behind).map_or(Duration::ZERO, |it| at.since(it));
-        let excuse = match self.filled {
-            _ if self.record.cut_short => Excuse::Paced,
-            true => Excuse::Large,
-            false => Excuse::Any,
-        };
         let earlier = std::mem::replace(&mut self.excused, flow.excused);
-        let clients = flow.excused.since(earlier, excuse).min(pause);
+        let [clients, most] = flow.excused.since(earlier).map(|wait| wait.min(pause));
         self.since = at.min(self.since + clients);
         if self.filled {
-            let most = if self.record.cut_short { Excuse::Brief } else { Excuse::Perhaps };
-            self.doubt(at, flow.excused.since(earlier, most).min(pause).saturating_sub(clients));
+            self.doubt(at, most - clients);
         }
-        self.record.cut_short |= !clients.is_zero();
-        let own = if self.filled { pause - clients } else { Duration::ZERO };
-        self.own_pause = micros(own);
+        self.cut_short |= !clients.is_zero();
+        let (own, doubted) = (micros(pause - most), micros(most - clients));
+        self.last_pause = if self.filled { [own, doubted] } else { [0; 2] };
         self.record.nagle |=
             !self.filled && pause - clients >= LEAST_NAGLE && flow.was_heard_within(at, AT_ONCE);
-        self.record.bytes = self.record.bytes.saturating_add(bytes as u32);
-        self.filled =
-            self.record.cut_short || flow.was_full || self.record.bytes as usize >= flow.room;
+        self.bytes = self.bytes.saturating_add(bytes as u32);
+        self.filled = self.cut_short || flow.was_full || self.bytes as usize >= flow.room;
         (self.replied, self.stalled) = (Some(at), false);
-        !clients.is_zero()
     }
 
     /// The client begins or ceases to leave its reply no room in HTTP/2.
@@ -254,7 +260,7 @@ impl Ask {
         if let Some(starved) = self.starved.filter(|_| !starves && !self.may_be_over()) {
             match self.replied.filter(|_| self.has_starved_itself()) {
                 Some(replied) => {
-                    self.record.cut_short |= at.since(replied) >= LEAST_PAUSE;
+                    self.cut_short |= at.since(replied) >= LEAST_PAUSE;
                     (self.since, self.replied) = (self.since + at.since(replied), Some(at));
                 }
                 None => self.doubt(at, at.since(starved)),
@@ -264,11 +270,16 @@ impl Ask {
     }
 
     /// The latest of its reply has shut the client's window. TCP waits before it fills the last of one,
-    /// so the pause before that was the client's too.
+    /// so the pause before that was the client's too, or may have been if more than that was sent.
     pub(super) fn meet_shut_window(&mut self, flow: &Flow) {
         if self.filled && !self.is_behind(flow.sent) {
-            let pause = from_micros(std::mem::take(&mut self.own_pause));
-            (self.since, self.record.cut_short) = (self.since + pause, true);
+            let [own, doubted] = std::mem::take(&mut self.last_pause);
+            let pause = from_micros(own);
+            self.unsure = match flow.was_sliver() {
+                true => self.unsure.saturating_sub(doubted),
+                false => self.unsure.saturating_add(own),
+            };
+            (self.since, self.cut_short) = (self.since + pause, true);
         }
     }
 
@@ -295,7 +306,7 @@ impl Ask {
         } else {
             self.since = self.since + silence;
         }
-        (self.record.cut_short, self.replied) = (true, self.replied.and(Some(at)));
+        (self.cut_short, self.replied) = (true, self.replied.and(Some(at)));
     }
 }
 

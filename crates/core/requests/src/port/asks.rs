@@ -7,12 +7,12 @@ use tailbound_model::Mono;
 use super::{
     Exchange, Outcome, Shared, Sight,
     ask::{Ask, Expects, Hold, Stage},
-    delay::Delay,
     flow::Flow,
     half_closers::Closed,
+    order::Order,
 };
 use crate::{
-    Names, Verdict,
+    Names,
     protocol::{Blame, Channel},
 };
 
@@ -20,8 +20,6 @@ use crate::{
 const PROMPT: Duration = Duration::from_millis(250);
 /// A connection is regular once it has had this many answers within this time each.
 const REGULAR: (u8, Duration) = (16, Duration::from_millis(25));
-/// A reply whose pace the client sets is counted after this long, while its span still waits for it.
-pub(super) const PACED: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(crate) struct Asks {
@@ -39,10 +37,13 @@ pub(crate) struct Asks {
     quick: u8,
     /// Whether it is the agent's health check.
     pub(super) is_check: bool,
+    /// Whether its client is on this machine, and whether it may be the task itself.
+    pub(super) is_local: bool,
+    pub(super) may_be_own: bool,
     /// Whether the service's packets may be out of the tap's sight.
     pub(super) may_be_one_sided: bool,
     pub(super) flow: Flow,
-    pub(super) delay: Delay,
+    pub(super) order: Order,
     /// What the last agent knew of this connection.
     pub(super) inherited: Option<Box<Channel>>,
 }
@@ -101,24 +102,20 @@ impl Talk<'_> {
     /// Starts a request. It is whole, unless the caller says otherwise.
     pub fn open(&mut self, sight: Sight, names: Option<Names<'_>>) -> &mut Ask {
         let prelude = self.asks.prelude.take().filter(|it| self.at.since(it.answered) <= PROMPT);
-        let verdict = match names {
-            _ if self.asks.is_check => Verdict::Excluded,
-            Some(names) => self.port.patterns.verdict(&names),
-            None => Verdict::Counts,
-        };
+        let patterns = &self.port.patterns;
+        let is_excluded =
+            self.asks.is_check || names.is_some_and(|it| !patterns.counts_at_port(&it));
+        let is_unnamed = sight != Sight::Plain || patterns.of_spans_alone().next().is_some();
+        let route = names.filter(|_| !is_excluded).map(|it| patterns.routes.identify(&it));
         let record = Exchange {
+            route: route.unwrap_or_default(),
             opened: self.at,
             took: prelude.map_or(Duration::ZERO, |it| it.took),
-            alerted: prelude.is_some_and(|it| it.alerted),
-            // What the filter tells apart is of two kinds, even if only by a digit.
-            kind: names
-                .map_or(0, |names| names.kind_hash() ^ u32::from(verdict == Verdict::Unlisted)),
-            route: names.map_or(0, |names| self.port.patterns.route_hash(&names)),
-            path: names.map_or(0, |names| names.path_hash()),
+            told: prelude.map_or(Duration::ZERO, |it| it.told),
             regular: self.asks.quick >= REGULAR.0,
-            delayed: self.asks.delay.latest,
+            is_local: self.asks.is_local,
+            unfiltered: is_unnamed && !patterns.is_empty(),
             sight,
-            verdict,
             ..Exchange::default()
         };
         self.asks.opened += 1;
@@ -126,7 +123,9 @@ impl Talk<'_> {
             // Most connections never have two.
             self.asks.queue.reserve_exact(1);
         }
-        self.asks.queue.push_back_mut(Ask::new(self.at, record, &self.asks.flow))
+        let ask = self.asks.queue.push_back_mut(Ask::new(self.at, record, &self.asks.flow));
+        ask.is_excluded = is_excluded;
+        ask
     }
 
     /// What was taken for requests was only the start of one, which keeps its handshake's time.
@@ -170,15 +169,8 @@ impl Talk<'_> {
 
     /// Notes `bytes` of the reply to the request at `place`.
     pub fn reply(&mut self, place: usize, bytes: usize) {
-        let Some(ask) = self.asks.queue.get_mut(place).filter(|it| !it.is_streaming) else {
-            return;
-        };
-        let has_waited = ask.reply(self.at, bytes, &self.asks.flow);
-        let (age, took) = (self.at.since(ask.record.opened), ask.ending(self.at).took);
-        // One whose pace is mostly the service's may yet become late.
-        let is_settled = took > self.port.limit || ask.longest(self.at) <= age / 2;
-        if has_waited && age >= PACED && is_settled {
-            self.count(place, self.at);
+        if let Some(ask) = self.asks.queue.get_mut(place).filter(|it| !it.is_streaming) {
+            ask.reply(self.at, bytes, &self.asks.flow);
         }
     }
 
@@ -186,30 +178,44 @@ impl Talk<'_> {
     pub fn count(&mut self, place: usize, at: Mono) {
         let Some(ask) = self.asks.queue.get_mut(place) else { return };
         ask.catch_up(at, &self.asks.flow);
-        let (ending, stage) = (ask.ending(at), std::mem::replace(&mut ask.stage, Stage::Counted));
-        let failed = ending.outcome != Outcome::Answered;
-        if ask.prelude && !failed {
+        let (mut ending, stage) =
+            (ask.ending(at), std::mem::replace(&mut ask.stage, Stage::Counted));
+        let is_answered = ending.outcome == Outcome::Answered;
+        if ask.prelude && is_answered {
             self.asks.prelude = (stage == Stage::Waiting).then_some(ending);
-        } else if stage != Stage::Counted {
-            if ending.outcome != Outcome::Unanswered {
-                (self.asks.used, self.port.last_answer) = (true, at.max(self.port.last_answer));
-            }
-            self.asks.quick = self.asks.quick.saturating_add((ending.took <= REGULAR.1).into());
-            let is_bad = failed || ending.took > self.port.limit;
-            // Doubt is counted in, so that no tighter target is met by it.
-            let ending =
-                Exchange { took: ask.longest(at), counted: stage == Stage::GivenUp, ..ending };
-            let may_be_bad = ask.may_be_bad || ending.took > self.port.limit;
-            let is_unknown = if is_bad { ask.may_be_excluded } else { may_be_bad };
-            if is_unknown {
-                self.port.lose(&ending);
-            } else if ask.left {
-                self.asks.unclaimed.push(ending);
-            } else {
-                self.port.half_closers.are_others_served |=
-                    !is_bad && ending.verdict != Verdict::Excluded;
-                self.port.emit(ending);
-            }
+            return;
+        }
+        if stage >= Stage::Streaming {
+            let has_failed = stage == Stage::Streaming && ending.outcome == Outcome::Failed;
+            self.port.traffic.belated_failures += u64::from(has_failed);
+            return;
+        }
+        if ending.outcome != Outcome::Unanswered {
+            (self.asks.used, self.port.last_answer) = (true, at.max(self.port.last_answer));
+        }
+        self.asks.quick = self.asks.quick.saturating_add((ending.took <= REGULAR.1).into());
+        if self.asks.is_check && !ask.prelude {
+            self.port.traffic.checks += 1;
+            self.port.traffic.failed_checks += u64::from(!is_answered);
+        }
+        if ask.is_excluded || stage == Stage::GivenUp {
+            return;
+        }
+        if self.asks.may_be_own {
+            return self.count_unknown(1);
+        }
+        let is_good = is_answered && ending.took <= self.port.tightest;
+        if ask.may_be_excluded && !is_good && ending.outcome != Outcome::Left {
+            (ending.took, ending.longest) = (Duration::ZERO, Duration::MAX);
+            ending.outcome = Outcome::Answered;
+        } else if is_answered && ending.took <= self.port.limit && !ask.may_be_excluded {
+            ask.stage = Stage::Streaming;
+        }
+        if ask.left {
+            self.asks.unclaimed.push(ending);
+        } else {
+            self.port.half_closers.are_others_served |= is_good;
+            self.port.emit(ending);
         }
     }
 
@@ -222,7 +228,11 @@ impl Talk<'_> {
 
     /// The next reply in order is whole. If nothing waits for it, its request was not seen.
     pub fn finish_next(&mut self) {
-        self.count_unknown(self.asks.queue.is_empty().into());
+        let is_sure = self.asks.order.follow(self.asks.queue.len());
+        match self.asks.queue.front_mut() {
+            Some(ask) => ask.may_be_bad |= !is_sure,
+            None => self.count_unknown(1),
+        }
         self.finish(0);
     }
 
@@ -253,12 +263,15 @@ impl Talk<'_> {
         self.port.traffic.unknown += if self.asks.is_check { 0 } else { requests as u64 };
     }
 
+    /// A reply that was taken to be over goes on.
+    pub fn resume_reply(&mut self) {
+        self.port.traffic.resumed += u64::from(!self.asks.is_check);
+    }
+
     /// What has become of the request at `place` cannot be seen.
     pub(super) fn lose(&mut self, place: usize) {
         let Some(ask) = self.asks.queue.remove(place) else { return };
-        if ask.stage == Stage::Waiting && !ask.prelude {
-            self.port.lose(&ask.record);
-        }
+        self.count_unknown(ask.is_uncounted().into());
     }
 
     /// Nothing more will be seen of the requests that wait. Those that have been seen to fail or to be
@@ -266,8 +279,9 @@ impl Talk<'_> {
     pub fn lose_all(&mut self) {
         while let Some(ask) = self.asks.queue.front_mut() {
             ask.catch_up(self.at, &self.asks.flow);
+            ask.may_be_bad = true;
             let ask = &self.asks.queue[0];
-            let is_late = self.is_awaited(ask) && ask.ending(self.at).took > self.port.limit;
+            let is_late = self.is_awaited(ask) && ask.ending(self.at).took > self.port.tightest;
             if is_late || ask.record.outcome == Outcome::Failed {
                 self.finish(0);
             } else {

@@ -10,6 +10,7 @@ use super::{
     asks::{Asks, Talk},
     endings::{Closer, GIVE_UP},
     flow::{Flow, ROOM},
+    order::Order,
     stream::{Next, Stream},
 };
 use crate::protocol::{Channel, Protocol};
@@ -26,9 +27,6 @@ const FORGET_KNOWN: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A task with no `ready` check is published before it listens. For as long as a rollout would wait for it,
 /// its refusals are unknown, and so fail no slow starter's deploy. Before it is published they are nothing.
 const SLOW_START: Duration = Duration::from_secs(60);
-
-/// The most clients whose clocks are remembered between their connections.
-const MAX_CLIENTS: usize = 1024;
 
 /// What one task's connections may hold in waiting requests, unfinished heads, tables of headers and
 /// packets that came early. Each pair is a total, and the most that a connection may grow to beyond it.
@@ -71,7 +69,9 @@ impl Connection {
             protocol: Protocol::new(!segment.opens),
             ..Self::default()
         };
-        connection.asks.is_check = segment.is_check;
+        (connection.asks.is_check, connection.asks.is_local) = (segment.is_check, is_local);
+        connection.asks.may_be_own = segment.may_be_own;
+        connection.asks.order = if segment.opens { Order::Known } else { Order::Presumed };
         connection.asks.may_be_one_sided = port.has_one_sided;
         connection.asks.flow = Flow::new(segment, port.scale);
         connection
@@ -118,7 +118,6 @@ impl Connection {
             return;
         }
         self.asks.flow.follow(at, segment);
-        self.follow_clock(at, segment, port);
         self.follow_handshake(segment, at.since(last_seen), port);
         let client_had_finished = self.streams[0].ended;
         let finishes = !segment.resets && self.follow_data(segment, is_readable, port);
@@ -127,8 +126,7 @@ impl Connection {
         if (finishes || segment.resets) && !std::mem::replace(&mut self.closed, true) {
             let published = talk.port.published;
             let is_starting = published.is_none_or(|published| at.since(published) < SLOW_START);
-            // A check that was refused has no span, and must not be taken for another request's.
-            if self.knocking && (talk.asks.is_check || !talk.port.has_listened && is_starting) {
+            if self.knocking && !talk.port.has_listened && is_starting {
                 talk.count_unknown(published.is_some().into());
                 talk.queue().clear();
             }
@@ -149,20 +147,6 @@ impl Connection {
             talk.settle_unclaimed(true);
         }
         self.keep_budget(at, port);
-    }
-
-    /// A client's connections often share a clock, which a brief one could not prove by itself.
-    fn follow_clock(&mut self, at: Mono, segment: &Segment<'_>, port: &mut Shared) {
-        let Some(clock) = segment.client_clock.filter(|_| !segment.outgoing) else { return };
-        if !segment.opens {
-            return self.asks.delay.follow(at, clock);
-        }
-        if port.clients.len() >= MAX_CLIENTS {
-            port.clients.clear();
-        }
-        let shared = port.clients.entry(segment.client.ip()).or_default();
-        shared.follow(at, clock);
-        self.asks.delay = *shared;
     }
 
     /// Takes what a packet says of the handshake, after so long a `silence`.
@@ -259,12 +243,6 @@ impl Connection {
         self.protocol.needs_its_start() && !self.closed
     }
 
-    /// When the oldest request that has not ended came in.
-    pub fn oldest_open(&self) -> Option<Mono> {
-        let records = self.asks.queue.iter().map(|ask| &ask.record).chain(&self.asks.unclaimed);
-        records.filter(|record| !record.counted).map(|record| record.opened).min()
-    }
-
     pub fn has_requests(&self) -> bool {
         !self.asks.is_empty()
     }
@@ -287,7 +265,7 @@ impl Connection {
     pub fn is_over(&self, now: Mono, crowded: bool) -> bool {
         let patience = match self.has_requests() {
             false if self.closed || crowded => FORGET_CLOSED,
-            false if self.protocol.needs_its_start() => FORGET_KNOWN,
+            _ if self.protocol.needs_its_start() => FORGET_KNOWN,
             _ if self.knocking => FORGET_KNOCKING,
             _ => FORGET_IDLE,
         };

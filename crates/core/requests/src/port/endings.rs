@@ -5,13 +5,11 @@ use std::time::Duration;
 use tailbound_model::Mono;
 
 use super::{
-    Exchange, Outcome, Sight, Talk,
+    Exchange, Outcome, Talk,
     ask::{Ask, End, Expects, QUIET, Stage},
-    asks::PACED,
     flow::LEAST_PAUSE,
     half_closers::Closed,
 };
-use crate::Verdict;
 
 /// A request that has waited this long, and twice its target, has failed.
 pub(super) const GIVE_UP: Duration = Duration::from_secs(10);
@@ -64,30 +62,38 @@ impl Talk<'_> {
         let is_let_down = self.is_let_down(place);
         let ask = &mut self.asks.queue[place];
         let may_be_late = ask.waits() && ask.longest(self.at) > self.port.tightest;
-        if ask.may_be_over() {
+        if ask.may_be_over() || ask.stage >= Stage::Streaming {
             return self.finish(place);
         }
         if is_let_down {
             ask.record.outcome = Outcome::Unanswered;
         } else if ask.expects == Expects::No {
             return self.pass_over(place);
-        } else if !ask.left && (ask.record.cut_short || ask.is_held_back(&self.asks.flow)) {
+        } else if !ask.left && (ask.cut_short || ask.is_held_back(&self.asks.flow)) {
             self.cut_short(place);
         } else if !ask.left && may_be_late {
             return self.lose(place);
         } else {
-            (ask.record.verdict, ask.left) = (Verdict::Excluded, false);
+            (ask.record.outcome, ask.left) = (Outcome::Left, false);
         }
         self.finish(place);
     }
 
+    /// The service will not process the request at `place`, as a matter of routine, and its client sends
+    /// it again. It counts then, unless it has already missed its target.
+    pub fn decline(&mut self, place: usize) {
+        if place < self.asks.queue.len() && self.is_let_down(place) {
+            self.fail(place);
+        } else {
+            self.asks.queue.remove(place);
+        }
+    }
+
     /// The service has ended the next request with an error, as its client asked it to `at` that time.
     pub fn cancel_next(&mut self, at: Mono) {
-        match self.asks.queue.front_mut() {
-            Some(ask) if !ask.waits() || ask.ending(at).took <= self.port.tightest => {
-                ask.record.verdict = Verdict::Excluded;
-            }
-            _ => self.mark_failed(0),
+        if let Some(ask) = self.asks.queue.front_mut() {
+            let is_in_time = !ask.waits() || ask.ending(at).took <= self.port.tightest;
+            ask.record.outcome = if is_in_time { Outcome::Left } else { Outcome::Unanswered };
         }
     }
 
@@ -112,9 +118,14 @@ impl Talk<'_> {
             if is_let_down {
                 ask.record.outcome = Outcome::Unanswered;
                 self.count(place, self.at);
+            } else if ask.is_interleaved && ask.may_be_over() {
+                // A stream's client has left it, so no error that follows is seen by anyone.
+                let replied = ask.replied.unwrap_or(self.at);
+                self.count(place, replied);
+                self.asks.queue[place].stage = Stage::Counted;
             } else {
                 let is_in_time = !ask.waits() || ask.ending(self.at).took <= self.port.tightest;
-                ask.left = is_in_time && !ask.may_be_over() && !ask.record.cut_short;
+                ask.left = is_in_time && !ask.may_be_over() && !ask.cut_short;
             }
         }
     }
@@ -124,14 +135,14 @@ impl Talk<'_> {
     pub(super) fn settle_unclaimed(&mut self, had_left: bool) {
         for exchange in self.asks.unclaimed.drain(..) {
             let is_late = exchange.took > self.port.tightest;
+            // One that closed with its request may be the first of the clients that do so and wait.
+            let is_open = matches!(self.asks.closed, Closed::WithRequest);
             match (had_left, is_late, self.port.half_closers.lead(self.asks.closed)) {
                 (false, ..) | (true, true, Some(1..)) => self.port.emit(exchange),
-                (true, true, Some(_)) => self.port.lose(&exchange),
-                _ => self.port.emit(Exchange { verdict: Verdict::Excluded, ..exchange }),
+                (true, true, lead) if lead.is_some() || is_open => self.port.traffic.unknown += 1,
+                _ => self.port.emit(Exchange { outcome: Outcome::Left, ..exchange }),
             }
-            if exchange.verdict != Verdict::Excluded {
-                self.port.half_closers.note(self.asks.closed, had_left, is_late);
-            }
+            self.port.half_closers.note(self.asks.closed, had_left, is_late);
         }
     }
 
@@ -142,6 +153,9 @@ impl Talk<'_> {
             let was_sending = !ask.prelude && self.at.since(ask.since) < DAWDLING;
             if is_goodbye {
                 self.asks.queue.pop_front();
+            } else if ask.is_interleaved && ask.may_be_over() && closer != Closer::Client {
+                // A stream that has no status has failed.
+                self.fail(0);
             } else if ask.may_be_over() || (ask.end == End::Close && closer == Closer::Service) {
                 self.finish(0);
             } else if closer == Closer::Client
@@ -150,6 +164,9 @@ impl Talk<'_> {
                 || ask.is_held_back(&self.asks.flow)
             {
                 self.abandon(0);
+            } else if ask.stage >= Stage::Streaming && !ask.is_interleaved {
+                // An event stream may end at any time.
+                self.finish(0);
             } else if ask.expects != Expects::Maybe && (ask.waits() || was_sending) {
                 self.fail(0);
             } else {
@@ -164,7 +181,7 @@ impl Talk<'_> {
             let ask = &self.asks.queue[place];
             if ask.may_be_over() {
                 self.finish(place);
-            } else if ask.record.cut_short {
+            } else if ask.cut_short {
                 self.cut_short(place);
             }
         }
@@ -183,6 +200,8 @@ impl Talk<'_> {
         for place in (0..self.asks.queue.len()).rev() {
             self.review_one(place);
         }
+        let open = self.asks.queue.iter().filter(|ask| ask.is_uncounted());
+        self.port.traffic.open += (open.count() + self.asks.unclaimed.len()) as u64;
     }
 
     fn review_one(&mut self, place: usize) {
@@ -193,49 +212,55 @@ impl Talk<'_> {
         ask.judge_silence(now, &self.asks.flow, false);
         let (is_old, ending) = (now.since(ask.since) >= patience, ask.ending(now));
         if let Some(replied) = ask.replied.filter(|_| ask.may_be_over()) {
-            // A stream would never fall silent.
-            if now.since(replied) >= QUIET || is_old {
-                self.finish(place);
-            } else if ask.stage != Stage::Counted {
-                self.port.traffic.settled = self.port.traffic.settled.min(replied);
+            let is_quiet = now.since(replied) >= QUIET;
+            // A stream would never fall silent, and a reply that waits for its reader is not over.
+            let is_over = is_old || is_quiet && (ask.is_interleaved || !self.asks.flow.is_blocked);
+            match ask.stage {
+                Stage::Waiting if is_over && ask.is_interleaved => self.count(place, replied),
+                _ if is_over && !ask.is_interleaved => self.finish(place),
+                Stage::Waiting if !is_quiet => {
+                    self.port.traffic.settled = self.port.traffic.settled.min(replied);
+                }
+                _ => {}
             }
             return;
         }
         if is_old && expects == Expects::No {
             return self.pass_over(place);
         }
-        if ask.stage == Stage::Counted || expects == Expects::No {
+        if ask.stage >= Stage::Streaming || expects == Expects::No {
             return;
         }
-        if ask.stage == Stage::Waiting && !ask.prelude && ask.record.sight != Sight::Shared {
+        if ask.is_uncounted() {
             let oldest = self.port.traffic.oldest_waiting.get_or_insert(ending.opened);
             *oldest = ending.opened.min(*oldest);
         }
-        let is_paced = ask.is_held_back(&self.asks.flow) && now.since(ending.opened) >= PACED;
-        if is_paced || (is_old && ask.filled && !ask.is_due()) {
+        if is_old && ask.filled && !ask.is_due() {
             ask.may_be_bad |= ask.may_starve;
             return self.cut_short(place);
         }
-        if !ask.is_due() || ask.longest(now) <= limit {
+        if !ask.is_due() || ask.is_excluded {
             return;
         }
-        if expects != Expects::Yes || ask.may_be_excluded || ending.took <= limit {
-            if is_old && std::mem::replace(&mut ask.stage, Stage::Counted) == Stage::Waiting {
-                self.port.traffic.unknown +=
-                    u64::from(!ask.prelude && ending.verdict != Verdict::Excluded);
-            }
+        let is_sure = expects == Expects::Yes && !ask.may_be_excluded && !self.asks.may_be_own;
+        let is_first = ending.told.is_zero() && ending.took > self.port.tightest;
+        if is_sure && (is_first || ending.took > limit) {
+            ask.record.told = ending.took;
+            self.port.alert(ending);
+        }
+        if !is_old || ask.stage != Stage::Waiting {
             return;
         }
-        ask.record.alerted = true;
-        self.port.alert(ending);
-        if ask.stage == Stage::Waiting && is_old {
+        if !is_sure || ending.took <= limit {
+            self.port.traffic.unknown += u64::from(ask.is_uncounted());
+            ask.stage = Stage::Counted;
+        } else if ask.replied.is_some_and(|replied| now.since(replied) < patience / 2) {
             // A reply that still flows is only late.
-            if ask.replied.is_some_and(|replied| now.since(replied) < patience / 2) {
-                self.count(place, now);
-            } else {
-                ask.stage = Stage::GivenUp;
-                self.port.emit(Exchange { outcome: Outcome::Unanswered, ..ask.ending(now) });
-            }
+            self.count(place, now);
+        } else {
+            ask.stage = Stage::GivenUp;
+            let (outcome, longest) = (Outcome::Unanswered, Duration::MAX);
+            self.port.emit(Exchange { outcome, longest, ..ask.ending(now) });
         }
     }
 }

@@ -30,41 +30,45 @@ const LONGEST_SPACING: Duration = Duration::from_millis(150);
 const BURST: Duration = Duration::from_millis(10);
 const TIMESTAMPS_BYTES: u16 = 12;
 
-/// Which replies have waited for their client in a gap between two of the service's packets.
+/// Whether a reply waited for its client in a gap between two of the service's packets.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Excuse {
-    Any,
-    Large,
-    /// Those that have done so before. Other large ones may have.
-    Paced,
-    /// Large ones may have.
-    Perhaps,
-    /// Those that have done so before may have, or may be written at that pace.
+enum Excuse {
+    /// The client's window was shut, or a full packet awaited its acknowledgement.
+    Sure,
+    /// TCP may have been pacing it, or holding the rest back.
+    Possible,
+    /// Likewise, but the gap is too short to hold up the replies behind it.
     Brief,
 }
 
-/// The sums of such gaps for each [`Excuse`], in microseconds that wrap around.
+/// The sums of such gaps, in microseconds that wrap around. Each pair is of those that are sure, and of all.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Excused {
-    sums: [u32; 5],
-    /// Those of the gaps in which TCP held bytes back, so that no other reply could leave either, and
-    /// of all in which it may have.
+    own: [u32; 2],
+    /// The gaps in which TCP held bytes back, so that no other reply could leave either.
     backlog: [u32; 2],
 }
 
 impl Excused {
-    /// The time that has been added since `earlier` for a reply with this `excuse`.
-    pub fn since(self, earlier: Self, excuse: Excuse) -> Duration {
-        let index = excuse as usize;
-        Duration::from_micros(self.sums[index].wrapping_sub(earlier.sums[index]).into())
+    /// The least and the most that a reply has waited for its client since `earlier`.
+    pub fn since(self, earlier: Self) -> [Duration; 2] {
+        added(self.own, earlier.own)
     }
 
     /// Likewise for a reply that was behind others.
     pub fn backlog_since(self, earlier: Self) -> [Duration; 2] {
-        [0, 1].map(|it| {
-            Duration::from_micros(self.backlog[it].wrapping_sub(earlier.backlog[it]).into())
-        })
+        added(self.backlog, earlier.backlog)
     }
+}
+
+fn add(sums: &mut [u32; 2], gap: Duration, is_sure: bool) {
+    for sum in &mut sums[usize::from(!is_sure)..] {
+        *sum = sum.wrapping_add(gap.as_micros() as u32);
+    }
+}
+
+fn added(sums: [u32; 2], earlier: [u32; 2]) -> [Duration; 2] {
+    [0, 1].map(|it| Duration::from_micros(sums[it].wrapping_sub(earlier[it]).into()))
 }
 
 #[derive(Debug, Default)]
@@ -93,8 +97,6 @@ pub(super) struct Flow {
     /// When the latest gap ended in which TCP may have held bytes back, and the latest pause in which it had none.
     pub backlog_ended: Mono,
     pub idle_ended: Mono,
-    /// Whether it has surely held any back since that pause.
-    has_waited: bool,
     /// Whether that pause may yet turn out to be a wait to fill the last of the client's window.
     may_have_probed: bool,
     /// When the service's latest burst began, and its bytes and packets.
@@ -142,7 +144,7 @@ impl Flow {
             self.was_shut |= self.is_blocked;
         }
         if self.is_blocked && std::mem::take(&mut self.may_have_probed) {
-            self.add_backlog(self.sent, true);
+            self.add_backlog(self.sent, self.was_sliver());
         }
     }
 
@@ -176,9 +178,7 @@ impl Flow {
         let gap = at.since(self.sent_before);
         let excuse = self.excuse(at, gap);
         if let Some(excuse) = excuse {
-            for sum in &mut self.excused.sums[excuse as usize..] {
-                *sum = sum.wrapping_add(gap.as_micros() as u32);
-            }
+            add(&mut self.excused.own, gap, matches!(excuse, Excuse::Sure));
         }
         let drained = self.drained.take().filter(|_| !self.was_shut).unwrap_or(at);
         let had_room = at.since(drained) > AT_ONCE;
@@ -187,12 +187,11 @@ impl Flow {
         // comes before any answer.
         let may_be_backlog = !had_room && (self.was_full || self.uploaded == 0);
         match excuse.filter(|_| self.was_shut || may_be_backlog) {
-            Some(Excuse::Any | Excuse::Large) => self.add_backlog(drained, true),
-            Some(Excuse::Paced) => self.add_backlog(drained, self.has_waited || self.was_shut),
-            Some(Excuse::Perhaps) => self.add_backlog(drained, false),
+            Some(Excuse::Sure) => self.add_backlog(drained, true),
+            Some(Excuse::Possible) => self.add_backlog(drained, false),
             _ if gap < LEAST_PAUSE => {}
             _ => {
-                (self.idle_ended, self.has_waited) = (at, false);
+                self.idle_ended = at;
                 self.may_have_probed = !had_room && self.was_limited();
             }
         }
@@ -207,25 +206,21 @@ impl Flow {
     /// A `gap` is the client's if TCP had more to send, and an acknowledgement let it go on. An
     /// acknowledgement alone shows nothing: a delayed one may fall just before the service's next write.
     fn excuse(&self, at: Mono, gap: Duration) -> Option<Excuse> {
-        let (began, was_limited) = (self.burst.0, self.was_limited());
         let follows = |share| self.was_heard_within(at, AT_ONCE.max(gap / share));
+        let is_clocked = at.since(self.burst.0) > BURST && self.was_heard_within(at, BURST);
         match (gap >= LEAST_PAUSE, self.was_full) {
-            (true, true) if follows(16) => Some(Excuse::Any),
-            (true, true) if follows(4) => Some(Excuse::Large),
-            (true, true) => (gap < LONGEST_SPACING).then_some(Excuse::Paced),
-            // A long burst's acknowledgements are spread as long, so any pause may end near one.
-            (true, false) if !self.was_shut && self.sent_before.since(began) > BURST => {
-                (was_limited && follows(16)).then_some(Excuse::Perhaps)
-            }
-            (true, false) => (was_limited && follows(16)).then_some(Excuse::Large),
-            (false, true) if at.since(began) > BURST && self.was_heard_within(at, BURST) => {
-                Some(Excuse::Large)
-            }
-            (false, true) => Some(Excuse::Paced),
-            (false, false) if self.was_shut => Some(Excuse::Paced),
-            // The client's clock is too coarse to show that its acknowledgement ended so short a gap.
-            (false, false) => (was_limited && follows(16)).then_some(Excuse::Brief),
+            (is_pause, _) if self.was_shut && (!is_pause || follows(4)) => Some(Excuse::Sure),
+            (true, true) if follows(4) => Some(Excuse::Sure),
+            (false, true) if is_clocked => Some(Excuse::Sure),
+            (_, true) => (gap < LONGEST_SPACING).then_some(Excuse::Possible),
+            (true, false) => (self.was_limited() && follows(16)).then_some(Excuse::Possible),
+            (false, false) => (self.was_limited() && follows(16)).then_some(Excuse::Brief),
         }
+    }
+
+    /// Whether the latest burst was less than a full packet, as one is that fills the last of a window.
+    pub fn was_sliver(&self) -> bool {
+        self.burst.1 < self.segment.into()
     }
 
     /// Whether the latest burst may have used up what TCP lets the service send.
@@ -236,11 +231,8 @@ impl Flow {
 
     /// Takes the gap before the latest packet as one in which TCP may have held bytes back `until` then.
     fn add_backlog(&mut self, until: Mono, is_sure: bool) {
-        let gap = until.since(self.sent_before).as_micros() as u32;
-        for sum in &mut self.excused.backlog[usize::from(!is_sure)..] {
-            *sum = sum.wrapping_add(gap);
-        }
-        (self.backlog_ended, self.has_waited) = (until, self.has_waited || is_sure);
+        add(&mut self.excused.backlog, until.since(self.sent_before), is_sure);
+        self.backlog_ended = until;
     }
 
     /// Whether TCP seems to hold bytes back `at` this time, which only its next packet will show.

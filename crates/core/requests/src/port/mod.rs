@@ -2,42 +2,36 @@
 //!
 //! A request runs from its last byte in to its reply's last byte out, plus what the service took to
 //! accept its connection. `stream` puts packets in order, `crate::protocol` finds the requests in
-//! them, and `asks` keeps those that wait. Each is counted with an outcome that was seen, or as unknown.
+//! them, and `asks` keeps those that wait. Each gets a least and a greatest duration, or is unknown.
 
 mod ask;
 mod asks;
 mod connection;
 mod copying;
-mod delay;
 mod endings;
 mod flow;
 mod half_closers;
 mod legacy;
+mod order;
 mod segment;
 mod stream;
 
-use std::{
-    collections::HashMap,
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
 pub(crate) use ask::{Ask, End, Expects, Hold};
 pub(crate) use asks::Talk;
 use connection::Connection;
 use copying::Copying;
 pub(crate) use copying::START;
-use delay::Delay;
 pub(crate) use flow::LEAST_PAUSE;
 use half_closers::HalfClosers;
 pub use legacy::Legacy;
 pub use segment::{CHECK_HOP_LIMIT, Segment};
 pub(crate) use stream::Data;
-use tailbound_model::{Mono, WINDOW};
+use tailbound_model::{Mono, Target, WINDOW};
 
 use crate::{
-    Patterns, Sampler, Verdict,
+    Patterns,
     protocol::{Cancels, Channel, OneWay, Tickets},
 };
 
@@ -64,6 +58,8 @@ pub enum Outcome {
     Failed,
     /// Its client gave up after the target, or Tailbound did.
     Unanswered,
+    /// Its client left within the target, so it counts for nothing.
+    Left,
 }
 
 /// How much of an exchange could be seen.
@@ -85,38 +81,28 @@ pub struct Exchange {
     pub opened: Mono,
     /// When it ended.
     pub answered: Mono,
-    /// How long its client was kept waiting by this host.
+    /// The least time for which this host kept its client waiting.
     pub took: Duration,
+    /// The greatest. It is [`Duration::MAX`] if it may not have had a good answer at all.
+    pub longest: Duration,
+    /// The most that this host may have held it up before its clock started.
+    pub before: Duration,
     /// How it ended.
     pub outcome: Outcome,
     /// How much was seen.
     pub sight: Sight,
-    /// What the job's filter makes of it.
-    pub verdict: Verdict,
-    /// [`crate::Names::path_hash`].
-    pub path: u32,
-    /// The same for requests of one kind; 0 if nothing is known of it.
-    pub kind: u32,
-    /// The same for requests that fit one route in the job's filter; 0 if it fits none.
-    pub route: u32,
-    /// The size of its reply.
-    pub bytes: u32,
-    /// Whether its clock was stopped before the end of its reply, for which the client set the pace.
-    pub cut_short: bool,
+    /// Whether the job's filter may leave it out by a name that the port cannot see.
+    pub unfiltered: bool,
+    /// Whether its client is on this machine.
+    pub is_local: bool,
     /// Whether its reply paused for the client's acknowledgement.
     pub nagle: bool,
     /// Whether its connection had been answered quickly many times before, as a pool's is.
     pub regular: bool,
-    /// Whether its connection cannot be read and has had uploads, so that it may be part of one.
-    pub may_be_piece: bool,
-    /// Whether it was seen that its caller has not asked for it to go without a span.
-    pub wants_span: bool,
-    /// By its client's clock, how many milliseconds longer than usual it took to reach the tap.
-    pub delayed: u16,
-    /// Whether it was told of as overdue.
-    pub alerted: bool,
-    /// Whether it had been given up on, and so counted, before it ended.
-    pub counted: bool,
+    /// Its age when it was last told of as overdue, or zero.
+    pub told: Duration,
+    /// What it asked for.
+    pub route: crate::RouteId,
 }
 
 /// What has happened at a task's ports since it was last asked.
@@ -126,9 +112,17 @@ pub struct Traffic {
     pub exchanges: Vec<Exchange>,
     /// How many more there were, of which it could not be seen whether they were good, late or failed.
     pub unknown: u64,
-    /// Those found waiting past every target, with their ages so far.
+    /// How many that were given as good have since failed, as a stream can.
+    pub belated_failures: u64,
+    /// How many unreadable replies went on after they were taken to be over, and so may have been late.
+    pub resumed: u64,
+    /// How many of the agent's own checks have ended.
+    pub checks: u64,
+    /// How many of those got no good answer.
+    pub failed_checks: u64,
+    /// Those newly found waiting past the tightest or the loosest target, with their ages so far.
     pub overdue: Vec<Exchange>,
-    /// Whether requests are overdue and none is being answered.
+    /// Whether requests wait past every target and none is being answered.
     pub stuck: bool,
     /// The bytes of replies.
     pub sent: u64,
@@ -136,12 +130,16 @@ pub struct Traffic {
     pub settled: Mono,
     /// When the oldest request that still waits came in.
     pub oldest_waiting: Option<Mono>,
+    /// How many requests have come and not been given.
+    pub open: u64,
     /// How many connections waited for an answer at that moment.
     pub served: usize,
     /// The client's and the service's end of those that come from this machine.
     pub served_locally: Vec<(SocketAddr, SocketAddr)>,
     /// The longest that any of the kernel's threads for receiving has waited for a CPU meanwhile.
     pub receiving_wait: Duration,
+    /// Whether anything has listened on the ports.
+    pub listens: bool,
     /// No request has been missed since this.
     pub whole_since: Mono,
 }
@@ -153,6 +151,20 @@ pub struct Limits {
     pub tightest: Duration,
     /// Past this it has missed them all.
     pub loosest: Duration,
+}
+
+impl Limits {
+    /// What a task with no targets is taken to allow, to tell a client that gave up from one that left.
+    const UNPROMISED: Duration = Duration::from_secs(1);
+
+    /// Those of a task with these `targets`, which may be none.
+    pub fn of(targets: &[Target]) -> Self {
+        let latencies = || targets.iter().map(|target| target.latency);
+        Self {
+            tightest: latencies().min().unwrap_or(Self::UNPROMISED),
+            loosest: latencies().max().unwrap_or(Self::UNPROMISED),
+        }
+    }
 }
 
 /// What all of a task's connections write to and learn from.
@@ -178,9 +190,6 @@ pub(crate) struct Shared {
     scale: Option<u8>,
     /// The memory that its connections hold.
     weight: usize,
-    /// The clocks of its clients.
-    clients: HashMap<IpAddr, Delay>,
-    pub sampler: Sampler,
     pub copying: Copying,
     pub cancels: Cancels,
     pub one_way: OneWay,
@@ -192,14 +201,8 @@ impl Shared {
         if self.traffic.exchanges.len() < MAX_EXCHANGES {
             self.traffic.exchanges.push(exchange);
         } else {
-            self.lose(&exchange);
+            self.traffic.unknown += 1;
         }
-    }
-
-    /// Counts a request as unknown, if it counts at all.
-    fn lose(&mut self, exchange: &Exchange) {
-        self.traffic.unknown +=
-            u64::from(exchange.verdict != Verdict::Excluded && !exchange.counted);
     }
 
     /// Whether the job's filter names any request.
@@ -208,12 +211,12 @@ impl Shared {
     }
 
     fn alert(&mut self, overdue: Exchange) {
-        let (list, most) = match overdue.alerted {
-            false => (&mut self.traffic.overdue, MAX_OVERDUE),
-            true => (&mut self.reminders, REMINDERS),
+        let (list, most, told) = match overdue.told > self.limit {
+            false => (&mut self.traffic.overdue, MAX_OVERDUE, overdue.told),
+            true => (&mut self.reminders, REMINDERS, Duration::ZERO),
         };
-        if overdue.verdict != Verdict::Excluded && list.len() < most {
-            list.push(overdue);
+        if list.len() < most {
+            list.push(Exchange { told, longest: Duration::MAX, ..overdue });
         }
     }
 }
@@ -252,8 +255,6 @@ impl Ports {
             half_closers: HalfClosers::default(),
             scale: None,
             weight: 0,
-            clients: HashMap::new(),
-            sampler: Sampler::None,
             copying: Copying::default(),
             cancels: Cancels::default(),
             one_way: OneWay::default(),
@@ -269,10 +270,10 @@ impl Ports {
         }
     }
 
-    /// Takes a changed promise, filter or sampler.
-    pub fn renew(&mut self, limits: Limits, patterns: Arc<Patterns>, sampler: Sampler) {
+    /// Takes a changed promise or filter.
+    pub fn renew(&mut self, limits: Limits, patterns: Arc<Patterns>) {
         (self.shared.tightest, self.shared.limit) = (limits.tightest, limits.loosest);
-        (self.shared.patterns, self.shared.sampler) = (patterns, sampler);
+        self.shared.patterns = patterns;
     }
 
     /// Notes that clients are being sent to the task, whether or not it listens.
@@ -319,6 +320,18 @@ impl Ports {
         self.shared.traffic.whole_since = at;
     }
 
+    /// Whether a connection is not followed, although it `received` data when no packet was being lost.
+    pub fn has_missed(&self, client: SocketAddr, port: u16, received: Mono) -> bool {
+        received > self.shared.traffic.whole_since
+            && !self.is_crowded()
+            && !self.connections.contains_key(&(client, port))
+    }
+
+    /// Whether idle connections soon make way.
+    fn is_crowded(&self) -> bool {
+        self.connections.len() > MAX_CONNECTIONS / 4 * 3
+    }
+
     /// So many requests came by a way that was not watched.
     pub fn miss(&mut self, requests: u64) {
         self.shared.traffic.unknown += requests;
@@ -334,18 +347,15 @@ impl Ports {
         self.shared.weight
     }
 
-    /// Takes what has happened for the last time, with the replies that may be over. Every request that
-    /// is left then counts as waiting.
+    /// Takes what has happened for the last time, with the replies that may be over.
     pub fn take_last(&mut self, now: Mono) -> Traffic {
         self.connections.values_mut().for_each(|it| it.finish_replies(now, &mut self.shared));
-        let traffic = self.take(now);
-        let oldest_waiting = self.connections.values().filter_map(Connection::oldest_open).min();
-        Traffic { oldest_waiting, ..traffic }
+        self.take(now)
     }
 
     /// Takes what has happened, given that every packet up to `now` has been followed.
     pub fn take(&mut self, now: Mono) -> Traffic {
-        let shared = &mut self.shared;
+        let (crowded, shared) = (self.is_crowded(), &mut self.shared);
         shared.traffic.settled = now;
         shared.copying.tick(now);
         let silent = now.since(shared.last_answer) >= STUCK.max(shared.limit);
@@ -357,14 +367,16 @@ impl Ports {
             })
         });
         let reminders = std::mem::take(&mut shared.reminders);
-        if silent && shared.traffic.overdue.is_empty() && now.since(shared.last_alert) >= STUCK {
-            shared.traffic.overdue = reminders;
+        let (limit, overdue) = (shared.limit, &mut shared.traffic.overdue);
+        let misses_all = |overdue: &[Exchange]| overdue.iter().any(|it| it.took > limit);
+        if silent && !misses_all(overdue) && now.since(shared.last_alert) >= STUCK {
+            overdue.extend(reminders);
         }
-        if !shared.traffic.overdue.is_empty() {
+        if misses_all(overdue) {
             shared.last_alert = now;
+            shared.traffic.stuck = silent && overdue.iter().any(|it| !it.unfiltered);
         }
         if now.since(self.swept) >= SWEEP_EVERY {
-            let crowded = self.connections.len() > MAX_CONNECTIONS / 4 * 3;
             let over =
                 self.connections.extract_if(|_, connection| connection.is_over(now, crowded));
             shared.weight -= over.map(|(_, connection)| connection.weight).sum::<usize>();
@@ -372,6 +384,6 @@ impl Ports {
         }
         let next = Traffic { whole_since: shared.traffic.whole_since, ..Traffic::default() };
         let traffic = std::mem::replace(&mut shared.traffic, next);
-        Traffic { stuck: silent && !traffic.overdue.is_empty(), ..traffic }
+        Traffic { listens: shared.has_listened, ..traffic }
     }
 }

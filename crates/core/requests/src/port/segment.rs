@@ -38,6 +38,8 @@ pub struct Segment<'a> {
     pub(super) client_clock: Option<u32>,
     pub(super) data: Data<'a>,
     pub(super) is_check: bool,
+    /// Whether its client may be the task itself, passing on a request that has been counted.
+    pub may_be_own: bool,
     /// Whether it is a SYN.
     pub opens: bool,
     pub(super) acknowledges: bool,
@@ -99,6 +101,7 @@ impl<'a> Segment<'a> {
                 length: length.checked_sub(start)?,
             },
             is_check: hops == CHECK_HOP_LIMIT && !outgoing,
+            may_be_own: false,
             opens: flags & SYN != 0,
             acknowledges: flags & ACK != 0,
             finishes: flags & FIN != 0,

@@ -11,7 +11,7 @@ use super::{
     reader::{Lost, NONSENSE, Step},
 };
 use crate::{
-    Names, Sampler, is_http_failure,
+    Names, is_http_failure,
     port::{Data, End, Hold, START, Sight, Talk},
 };
 
@@ -93,22 +93,6 @@ fn header<'a>(headers: &[Header<'a>], name: &str) -> Option<&'a [u8]> {
     headers.iter().find(|header| header.name.eq_ignore_ascii_case(name)).map(|it| it.value)
 }
 
-/// Whether a sampler that follows its callers would trace this request. Of the ways to pass a trace on,
-/// only W3C's is read, and the others are known by their names.
-fn wants_span(headers: &[Header<'_>]) -> bool {
-    let has = |name: &str, word: &str| {
-        name.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
-    };
-    headers.iter().all(|&Header { name, value }| match name {
-        _ if name.eq_ignore_ascii_case("traceparent") => value
-            .last()
-            .and_then(|&flags| char::from(flags).to_digit(16))
-            .is_some_and(|it| it % 2 == 1),
-        _ if name.eq_ignore_ascii_case("tracestate") => true,
-        _ => !["trace", "b3", "sampl"].iter().any(|word| has(name, word)),
-    })
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Http1 {
     request: Part,
@@ -132,9 +116,8 @@ impl Http1 {
         talk.port.copying.is_needed |= used > START;
         let (next, body) = Part::after(request.headers).unwrap_or((Part::Done, 0));
         let [method, path] = [request.method, request.path].map(|it| it.unwrap_or("").as_bytes());
-        let wants_span = talk.port.sampler == Sampler::Callers && wants_span(request.headers);
         let ask = talk.open(Sight::Plain, Some(Names { method, path, ..Names::default() }));
-        (ask.complete, ask.record.wants_span) = (false, wants_span);
+        ask.complete = false;
         ask.id = match method {
             b"HEAD" => HEAD,
             b"CONNECT" => CONNECT,
@@ -187,7 +170,7 @@ impl Http1 {
         } else if status >= 200 {
             return self.body_of(&reply, method, used, talk);
         }
-        (ask.replied, ask.record.bytes) = (None, 0);
+        (ask.replied, ask.bytes) = (None, 0);
         if status == 100 && talk.queue().len() == 1 {
             self.go_on(talk);
         }

@@ -1,6 +1,6 @@
 //! HTTP/2 without TLS, and gRPC on it.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +13,7 @@ use super::{
     reader::{NONSENSE, Step},
 };
 use crate::{
-    Names,
-    filter::hash,
-    is_grpc_failure, is_http_failure,
+    Names, is_grpc_failure, is_http_failure,
     port::{Ask, Data, End, Expects, Hold, Sight, Talk},
 };
 
@@ -25,10 +23,10 @@ const HEADER_BYTES: usize = 9;
 const MAX_BLOCK: usize = 64 << 10;
 /// What each side may send on a stream, and on all together, until it is told otherwise.
 const FIRST_WINDOW: i32 = 65_535;
+const MAX_CONCURRENT_STREAMS: [u8; 2] = [0, 3];
 const INITIAL_WINDOW_SIZE: [u8; 2] = [0, 4];
-/// Trailers that cannot be read are those of success once so many calls in a row that gave a message
-/// have had the same.
-const USUAL: u8 = 4;
+const NO_ERROR: [u8; 4] = [0; 4];
+const REFUSED_STREAM: [u8; 4] = [0, 0, 0, 7];
 const DEADLINE_EXCEEDED: u64 = 4;
 
 /// The sides, by who sends.
@@ -41,6 +39,7 @@ const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
 const PUSH_PROMISE: u8 = 5;
 const PING: u8 = 6;
+const GOAWAY: u8 = 7;
 const WINDOW_UPDATE: u8 = 8;
 const CONTINUATION: u8 = 9;
 
@@ -140,12 +139,14 @@ impl Side {
 pub(super) struct Http2 {
     sides: [Side; 2],
     latest_stream: u32,
+    /// The last stream that the service will process, once it has begun to retire the connection.
+    last_taken: Option<u32>,
+    /// How many streams the service allows at once.
+    max_streams: Option<usize>,
     /// Whether it has been seen from its start, so that its windows are known.
     is_whole: bool,
     /// Whether any call has looked like gRPC's, for those whose type cannot be read.
     grpc: bool,
-    /// The usual unreadable trailers after a message, and by how many calls they lead.
-    usual: (u32, u8),
     /// The latest request's method and path.
     names: [Vec<u8>; 2],
 }
@@ -163,10 +164,12 @@ fn place_of(stream: u32, talk: &mut Talk<'_>) -> usize {
 
 /// Whether the caller's own deadline has come. The service's timer races the caller's to end such a call.
 fn is_expired(place: usize, talk: &mut Talk<'_>) -> bool {
-    let (at, limit) = (talk.at, talk.port.tightest);
-    talk.queue()
-        .get(place)
-        .is_some_and(|ask| ask.call.is_expired(at.since(ask.record.opened), limit))
+    let (at, loosest) = (talk.at, talk.port.limit);
+    talk.queue().get(place).is_some_and(|ask| {
+        // A stream that has been answered may be meant to last until then.
+        let limit = if ask.may_be_over() { Duration::MAX } else { loosest };
+        ask.call.is_expired(at.since(ask.record.opened), limit)
+    })
 }
 
 /// A frame's body, once all of it has come.
@@ -201,11 +204,35 @@ impl Http2 {
             },
             DATA => self.begin_data(side, frame, data, talk)?,
             RST_STREAM if side == CLIENT || is_expired(place, talk) => talk.abandon(place),
+            RST_STREAM if self.is_excess(place) && body(frame, data)? == REFUSED_STREAM => {
+                talk.decline(place)
+            }
             RST_STREAM => talk.fail(place),
+            GOAWAY if side == SERVICE => self.go_away(frame, data, talk)?,
             SETTINGS | WINDOW_UPDATE => self.widen(1 - side, frame, body(frame, data)?, talk),
             _ => {}
         }
         Ok(HEADER_BYTES + frame.length)
+    }
+
+    /// Whether the stream at `place` is over the limit of a connection that does take streams. Its client
+    /// had not heard of the limit, and sends it again. Any other refusal sheds load, as a 503 does.
+    fn is_excess(&self, place: usize) -> bool {
+        self.max_streams.is_some_and(|most| (1..=place).contains(&most))
+    }
+
+    /// The client sends the streams above the last one again, on another connection (RFC 9113, section 6.8).
+    /// That is routine, unless the service gives an error or has taken no stream at all.
+    fn go_away(&mut self, frame: Frame, data: Data<'_>, talk: &mut Talk<'_>) -> Result<(), Step> {
+        let body = body(Frame { length: frame.length.min(8), ..frame }, data)?;
+        if let &[last, NO_ERROR] = body.as_chunks().0
+            && let last @ 1.. = u32::from_be_bytes(last) & !(1 << 31)
+        {
+            self.last_taken = Some(last);
+            let taken = talk.queue().partition_point(|ask| ask.id <= last);
+            (taken..talk.queue().len()).rev().for_each(|place| talk.decline(place));
+        }
+        Ok(())
     }
 
     fn request_headers(&mut self, first: Frame, talk: &mut Talk<'_>) -> Result<(), Step> {
@@ -233,6 +260,9 @@ impl Http2 {
             return Ok(());
         }
         self.latest_stream = first.stream;
+        if self.last_taken.is_some_and(|last| first.stream > last) {
+            return Ok(());
+        }
         let names = (!path.is_empty()).then_some(Names { method, path, ..Names::default() });
         let may_be_excluded =
             !is_read && (path.is_empty() || method.is_empty()) && talk.port.has_filter();
@@ -256,7 +286,7 @@ impl Http2 {
 
     fn reply_headers(&mut self, first: Frame, talk: &mut Talk<'_>) -> Result<(), Step> {
         let (mut failed, mut stream, mut has_status, mut has_grpc_status) = Default::default();
-        let (mut unread, mut timed_out) = (None::<u32>, false);
+        let (mut unread, mut timed_out) = (false, false);
         self.sides[SERVICE].decode(|name, value| match name {
             Name::Status => {
                 (has_status, failed) = (true, number(value).is_some_and(is_http_failure))
@@ -267,21 +297,17 @@ impl Http2 {
                 timed_out = number(value) == Some(DEADLINE_EXCEEDED);
             }
             Name::ContentType => stream = is_event_stream(value),
-            Name::Unknown(entry) => unread = Some(hash(unread.unwrap_or(0) ^ entry, value)),
+            Name::Unknown(_) => unread = true,
             _ => {}
         })?;
         let place = place_of(first.stream, talk);
         let Some(ask) = talk.queue().get_mut(place).filter(|_| first.kind == HEADERS) else {
             return Ok(());
         };
-        match unread {
-            Some(trailers) if ask.call.is_grpc(self.grpc) => {
-                ask.may_be_bad |= first.has(END_STREAM)
-                    && !has_grpc_status
-                    && !(ask.call.has_message(SERVICE) && self.are_usual(trailers));
-            }
-            Some(_) if !has_status && ask.record.bytes == 0 => ask.record.sight = Sight::Opaque,
-            _ => {}
+        if unread && ask.call.is_grpc(self.grpc) {
+            ask.may_be_bad |= first.has(END_STREAM) && !has_grpc_status;
+        } else if unread && !has_status && ask.bytes == 0 {
+            ask.record.sight = Sight::Opaque;
         }
         if timed_out && is_expired(place, talk) {
             talk.abandon(place);
@@ -295,15 +321,6 @@ impl Http2 {
             talk.finish(place);
         }
         Ok(())
-    }
-
-    fn are_usual(&mut self, trailers: u32) -> bool {
-        self.usual = match self.usual {
-            (usual, lead) if usual == trailers => (usual, lead.saturating_add(1)),
-            (usual, lead @ 1..) => (usual, lead - 1),
-            _ => (trailers, 1),
-        };
-        self.usual.0 == trailers && self.usual.1 >= USUAL
     }
 
     fn begin_data(
@@ -361,8 +378,12 @@ impl Http2 {
             let stream = (frame.stream != 0).then_some(frame.stream);
             return self.add_room(side, stream, stream.is_none(), value(body), talk);
         }
-        if let Some(setting) = body.chunks(6).rfind(|it| it.starts_with(&INITIAL_WINDOW_SIZE)) {
-            self.sides[side].stream_window = value(setting) - FIRST_WINDOW;
+        let setting = |name| body.chunks(6).rfind(|it| it.starts_with(name)).map(value);
+        if let Some(most) = setting(&MAX_CONCURRENT_STREAMS).filter(|_| side == CLIENT) {
+            self.max_streams = Some(most as usize);
+        }
+        if let Some(window) = setting(&INITIAL_WINDOW_SIZE) {
+            self.sides[side].stream_window = window - FIRST_WINDOW;
             self.note_room(side, 0..talk.queue().len(), talk);
         }
     }

@@ -27,7 +27,6 @@ pub(crate) use one_way::OneWay;
 pub(crate) use postgres::Cancels;
 use reader::{Lost, Reader, Step};
 pub(crate) use tls::Tickets;
-pub(crate) use turns::TOGETHER;
 use turns::Turns;
 
 use crate::port::{Data, End, START, Sight, Talk};

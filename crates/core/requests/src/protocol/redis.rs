@@ -7,7 +7,7 @@ use super::{
     words,
 };
 use crate::{
-    Names, Verdict,
+    Names,
     port::{Data, Sight, Talk},
 };
 
@@ -130,7 +130,7 @@ impl Redis {
             ask.id = if is_subscription(word) { SUBSCRIPTION } else { 0 };
             let is_last = LAST.into_iter().any(is);
             if is_last || ask.id == SUBSCRIPTION || BLOCKING.into_iter().any(is) {
-                ask.record.verdict = Verdict::Excluded;
+                ask.is_excluded = true;
             }
             if is("RESET") {
                 self.replies = Replies::On;
@@ -138,10 +138,7 @@ impl Redis {
             return !is_last;
         }
         if self.command.starts_with(b"XREAD") && is("BLOCK") {
-            talk.queue()
-                .back_mut()
-                .into_iter()
-                .for_each(|ask| ask.record.verdict = Verdict::Excluded);
+            talk.queue().back_mut().into_iter().for_each(|ask| ask.is_excluded = true);
         }
         if std::mem::replace(&mut self.sets_replies, self.command == b"CLIENT" && is("REPLY")) {
             self.replies = match self.replies {

@@ -12,6 +12,7 @@ const HEADER_BYTES: usize = 5;
 const CHANGE_CIPHER: u8 = 20;
 const HANDSHAKE: u8 = 22;
 const APPLICATION: u8 = 23;
+const RECORDS: std::ops::RangeInclusive<u8> = CHANGE_CIPHER..=APPLICATION;
 const CLIENT_HELLO: u8 = 1;
 const CLIENT_KEY_EXCHANGE: u8 = 16;
 
@@ -224,6 +225,13 @@ impl Tls {
 
     pub(super) fn service_sent(&mut self, data: Data<'_>, talk: &mut Talk<'_>) {
         let (mut owed, mut bytes) = (self.owed[1], 0);
+        let is_greeted = self.phase == Phase::Hello(0) && !talk.queue().is_empty();
+        if is_greeted && owed == 0 && data.seen.first().is_some_and(|kind| !RECORDS.contains(kind))
+        {
+            // The client may have the wrong scheme, or the service may have lost its certificate.
+            talk.queue().clear();
+            return talk.count_unknown(1);
+        }
         for item in items(data, &mut owed) {
             match item {
                 Item::More(more) => bytes += if self.speaking[1] { more } else { 0 },

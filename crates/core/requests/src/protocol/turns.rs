@@ -9,10 +9,8 @@ use crate::port::{End, Expects, Sight, Talk};
 
 /// A write of this many bytes is probably part of an upload, and more of it may follow.
 const LARGE: usize = 1000;
-/// So many bytes in large writes, with no answer between them, may take a slow way several milliseconds.
-const UPLOAD: usize = 4 * LARGE;
 /// A request's head and body, if they are written separately, come this close together.
-pub(crate) const TOGETHER: Duration = Duration::from_millis(5);
+const TOGETHER: Duration = Duration::from_millis(5);
 /// A client shares its connection if it speaks out of turn this many times more than it waits.
 const OUT_OF_TURN: u8 = 3;
 /// One request in this many that speaks out of turn is enough to get there.
@@ -27,9 +25,8 @@ pub(crate) struct Turns {
     /// The small writes of the latest request.
     writes: u8,
     uploading: bool,
-    /// The bytes in large writes since the service's last, and whether they have ever made an upload.
-    uploaded: usize,
-    has_uploads: bool,
+    /// Whether the service's latest write was a reply, which has not been seen to go on after its end.
+    has_replied: bool,
     suspicion: u8,
     /// Whether either side has spoken.
     pub(super) has_begun: bool,
@@ -48,13 +45,11 @@ impl Turns {
 
     /// Takes a write of so many `bytes`, with its `start` if that is not encrypted.
     pub(super) fn client_wrote(&mut self, bytes: usize, start: &[u8], talk: &mut Talk<'_>) {
-        self.has_begun = true;
+        (self.has_begun, self.has_replied) = (true, false);
         while talk.queue().front().is_some_and(|ask| ask.may_be_over()) {
             talk.finish(0);
         }
         let uploading = std::mem::replace(&mut self.uploading, bytes >= LARGE);
-        self.uploaded = self.uploaded.saturating_add(if self.uploading { bytes } else { 0 });
-        self.has_uploads |= self.uploaded >= UPLOAD;
         let (now, message) = (talk.at, Message::of(bytes, start));
         let before = self.latest.replace((message, now)).filter(|_| !uploading && !self.shared);
         self.passed_over = before
@@ -88,11 +83,10 @@ impl Turns {
         }
         let ask = talk.open(if self.shared { Sight::Shared } else { Sight::Opaque }, None);
         (ask.end, ask.expects, ask.may_be_goodbye) = (End::Silence, expects, bytes <= GOODBYE);
-        ask.record.may_be_piece = self.has_uploads;
     }
 
     pub(super) fn service_wrote(&mut self, bytes: usize, talk: &mut Talk<'_>) {
-        (self.has_begun, self.uploaded) = (true, 0);
+        self.has_begun = true;
         if let Some((message, at)) = self.latest.take() {
             self.is_unproven = false;
             talk.port.one_way.note_answered(message);
@@ -110,8 +104,11 @@ impl Turns {
             }
             talk.finish(0);
         }
-        if let Some(ask) = talk.queue().front_mut() {
-            (ask.may_be_goodbye, ask.expects) = (false, Expects::Yes);
+        let has_replied = std::mem::replace(&mut self.has_replied, !talk.queue().is_empty());
+        match talk.queue().front_mut() {
+            Some(ask) => (ask.may_be_goodbye, ask.expects) = (false, Expects::Yes),
+            None if has_replied && !self.shared => talk.resume_reply(),
+            None => {}
         }
         talk.reply(0, bytes);
     }

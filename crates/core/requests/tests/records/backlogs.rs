@@ -1,7 +1,5 @@
 //! Whose time a wait is when replies share a connection, or come in a steady stream.
 
-use std::sync::Arc;
-
 use crate::{
     connections::GET,
     http2::PREFACE,
@@ -62,7 +60,7 @@ fn a_streams_pause_is_not_forgiven_when_others_use_up_the_room() {
 /// A reply in 300 pieces of 64 KiB, so many milliseconds apart, to a client nearby.
 fn steady(gap: u32, target: u32) -> String {
     let mut wire = Wire::open();
-    wire.ports.renew(crate::wire::only(MS * target), Arc::default(), Default::default());
+    wire.promise(crate::wire::only(MS * target));
     wire.ask(0, GET).reply(0, format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", 300 << 16));
     wire.packet = 45 * FULL;
     for at in (1..=300).map(|piece| piece * gap) {

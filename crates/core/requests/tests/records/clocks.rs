@@ -106,9 +106,28 @@ fn the_wait_before_the_last_of_a_window_is_filled_is_the_readers() {
 
 #[test]
 fn a_services_long_pause_counts_even_after_its_client_has_been_slow() {
-    let mut wire = downloading(true);
-    wire.clock = 30;
-    assert_eq!(wire.reply(30, [0; 20_000]).reply(430, [0; 20_000]).requests(999), "403");
+    let slow = |until| {
+        let mut wire = downloading(true);
+        wire.acknowledge(3, false, 0).take_overdue(until - 1);
+        (wire.windows[0], wire.clock) = (u16::MAX, until);
+        wire.reply(until, [0; 20_000]);
+        wire
+    };
+    assert_eq!(slow(30).reply(430, [0; 20_000]).requests(999), "403");
+    assert_eq!(slow(2000).requests(20_000), "18003?");
+}
+
+#[test]
+fn large_pieces_that_follow_delayed_acknowledgements_are_not_good() {
+    let mut wire = Wire::open();
+    wire.ask(0, GET)
+        .reply(1, "HTTP/1.1 200 OK\r\nContent-Length: 192000\r\n\r\n")
+        .reply(1, [0; 48_000]);
+    for at in (1..10).map(|piece| 1 + 41 * piece) {
+        wire.clock = at - 1;
+        wire.reply(at, [0; 16_000]);
+    }
+    assert_eq!(wire.requests(999), "~");
 }
 
 #[test]
@@ -159,10 +178,10 @@ fn a_long_or_narrow_way_is_not_the_services_time() {
 }
 
 #[test]
-fn without_timestamps_a_pause_is_the_clients_only_if_its_acknowledgement_ends_it() {
+fn without_timestamps_a_pause_may_be_the_clients_only_if_its_acknowledgement_ends_it() {
     let took =
         |at| downloading(false).acknowledge(at, false, 999).reply(400, [0; 40_000]).requests(999);
-    assert_eq!([took(4), took(400)], ["400", "3"]);
+    assert_eq!([took(4), took(400)], ["400", "~"]);
 }
 
 #[test]
@@ -203,8 +222,15 @@ fn one_client_that_closed_its_side_and_waited_does_not_speak_for_those_that_leav
         }))
     };
     assert_eq!(leavers(20).concat(), "");
-    // These look like it until more is known.
-    assert_eq!(leavers(0).concat(), format!("300{}", "~".repeat(16)));
+    // These look like it, and may have waited.
+    assert_eq!(leavers(0).concat(), format!("300{}", "~".repeat(38)));
+}
+
+#[test]
+fn a_stall_is_not_dropped_before_any_client_that_closes_its_side_has_been_answered() {
+    let mut wire = Wire::open();
+    wire.ask(0, GET).flag(0, false, FIN).reply(800, OK).flag(800, false, RST);
+    assert_eq!(wire.requests(999), "~");
 }
 
 #[test]

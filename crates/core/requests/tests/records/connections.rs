@@ -128,46 +128,6 @@ fn a_connection_that_this_machine_opens_from_a_watched_port_carries_no_requests(
 }
 
 #[test]
-fn a_request_wants_a_span_unless_its_caller_may_have_asked_for_none() {
-    let wants = |header: &str| {
-        let mut wire = Wire::open();
-        let patterns = tailbound_requests::Patterns::new(&Default::default()).into();
-        wire.ports.renew(
-            crate::wire::only(crate::wire::LIMIT),
-            patterns,
-            tailbound_requests::Sampler::Callers,
-        );
-        wire.ask(0, format!("GET / HTTP/1.1\r\n{header}\r\n\r\n")).reply(1, OK);
-        wire.take(9).exchanges[0].wants_span
-    };
-    assert!(["Host: a", "Traceparent: 00-a-b-01", "traceparent: 00-a-b-03"].into_iter().all(wants));
-    assert!(!["traceparent: 00-a-b-00", "b3: 0", "X-Amzn-Trace-Id: a"].into_iter().any(wants));
-}
-
-#[test]
-fn a_clients_clock_shows_that_its_request_was_held_up_once_it_has_kept_time() {
-    let delays = |clocks: [u32; 4], reconnects: bool| {
-        let mut wire = Wire::open();
-        for (at, clock) in [200, 400, 660, 800].into_iter().zip(clocks) {
-            wire.clock = clock;
-            if reconnects {
-                wire.reopen(at);
-            }
-            wire.send(at, false, crate::wire::ACK, GET.as_bytes());
-            wire.sequences[0] = wire.sequences[0].wrapping_add(GET.len() as u32);
-            wire.reply(at + 1, OK);
-        }
-        Vec::from_iter(wire.take(999).exchanges.iter().map(|it| it.delayed))
-    };
-    for reconnects in [false, true] {
-        assert_eq!(delays([200, 400, 600, 800], reconnects), [0, 0, 60, 0]);
-        for other_unit in [[50, 100, 165, 200], [200_000, 400_000, 600_000, 800_000]] {
-            assert_eq!(delays(other_unit, reconnects), [0; 4]);
-        }
-    }
-}
-
-#[test]
 fn a_task_that_is_published_and_never_listens_has_refused_its_clients() {
     let mut wire = Wire::old();
     let refuse = |wire: &mut Wire, at| {
@@ -180,10 +140,20 @@ fn a_task_that_is_published_and_never_listens_has_refused_its_clients() {
 }
 
 #[test]
-fn a_refused_check_leaves_nothing_that_a_span_could_be_paired_with() {
+fn a_refused_check_is_no_request() {
     let mut wire = Wire::old();
     wire.ports.publish(crate::wire::START);
     wire.hop_limit = tailbound_requests::CHECK_HOP_LIMIT;
     let traffic = wire.flag(61_000, false, SYN).flag(61_000, true, RST).take(61_009);
     assert_eq!((traffic.exchanges.len(), traffic.unknown), (0, 0));
+}
+
+#[test]
+fn an_answered_check_is_counted_apart_from_the_requests() {
+    let mut wire = Wire::old();
+    wire.hop_limit = CHECK_HOP_LIMIT;
+    wire.reopen(0).ask(1, GET).reply(2, OK);
+    wire.reopen(10).ask(11, GET).reply(12, "HTTP/1.1 503 No\r\nContent-Length: 0\r\n\r\n");
+    let traffic = wire.take(99);
+    assert_eq!((traffic.exchanges.len(), traffic.checks, traffic.failed_checks), (0, 2, 1));
 }

@@ -1,8 +1,8 @@
 //! Random talks in each protocol, cut into packets and copied in part at random places. Every request
-//! that is counted has its true time and outcome, and any that is not is counted as unknown.
+//! that is counted has its true outcome and bounds around its true time, and any that is not is counted as unknown.
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tailbound_requests::{Outcome, Verdict};
+use tailbound_requests::Outcome;
 
 use crate::{
     http2::{CALL, PREFACE, message},
@@ -154,11 +154,12 @@ fn check(speaker: Speaker, seed: u64) {
         now += 300;
     }
     let traffic = wire.take(now + 20_000);
-    for seen in traffic.exchanges.iter().filter(|it| it.verdict == Verdict::Counts) {
+    for seen in traffic.exchanges {
         let fits = |&(asked, answered, fails): &(u32, u32, bool)| {
             let (failed, took) = (seen.outcome != Outcome::Answered, MS * (answered - asked));
             // A login's time is added to its first request's.
-            let starts = seen.answered - seen.took == START + MS * asked || asked == FIRST;
+            let since = seen.answered.since(START + MS * asked);
+            let starts = (seen.took..=seen.longest).contains(&since) || asked == FIRST;
             let is_exact = seen.answered == START + MS * answered && failed == fails;
             // One that was lost from sight after it had failed or become late counts as that.
             let is_missed = if failed {

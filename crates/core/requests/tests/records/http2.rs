@@ -3,7 +3,7 @@
 use crate::{
     connections::GET,
     protocols::frame,
-    wire::{MS, START, Wire},
+    wire::{FIN, MS, START, Wire},
 };
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -72,7 +72,7 @@ fn a_wait_for_room_is_the_time_of_the_side_that_gives_it() {
     assert_eq!(wire.reply(502, frame(1, 5, 1, b"\x88")).requests(999), "302");
     let mut wire = asked(5);
     assert!(wire.reply(2, frame(1, 4, 1, b"\x88")).reply(2, &window).take(400).overdue.is_empty());
-    assert_eq!(wire.ask(450, &room).reply(470, frame(0, 1, 1, b"x")).requests(999), "2");
+    assert_eq!(wire.ask(450, &room).reply(470, frame(0, 1, 1, b"x")).requests(999), "22");
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn a_status_or_a_path_that_was_indexed_before_the_watch_is_not_guessed() {
     wire.ask(0, call(1, CALL_AGAIN, 1)).reply(1, frame(1, 5, 1, b"\x88\xbf"));
     assert_eq!(wire.requests(2), "~");
     let usual = [3, 5, 7, 9, 11].map(|stream| answered(&mut wire, stream, stream.into(), b"\xbe"));
-    assert_eq!(usual, ["~", "~", "~", "1", "1"]);
+    assert_eq!(usual, ["~"; 5]);
     assert_eq!(answered(&mut wire, 13, 20, b"\xbf"), "~");
 
     let mut wire = Wire::excluding(&["a/b"]);
@@ -138,7 +138,7 @@ fn the_last_agents_tables_are_used_unless_an_entry_was_added_in_between() {
 }
 
 #[test]
-fn an_error_soon_after_a_streams_first_message_fails_it_however_many_came_between() {
+fn an_error_after_a_streams_first_message_fails_it_however_many_came_between() {
     let ended = |more: usize, at, status: &[u8]| {
         let mut wire = called(1);
         wire.reply(1, [frame(1, 4, 1, b"\x88"), frame(0, 0, 1, &message(9))].concat());
@@ -149,7 +149,10 @@ fn an_error_soon_after_a_streams_first_message_fails_it_however_many_came_betwee
     };
     for more in [1, 50] {
         assert_eq!([ended(more, 3, b"2"), ended(more, 200, b"8")], ["1!"; 2]);
-        assert_eq!([ended(more, 200, b"0"), ended(more, 400, b"2")], ["1"; 2]);
+        assert_eq!(
+            [ended(more, 200, b"0"), ended(more, 400, b"0"), ended(more, 400, b"2")],
+            ["1", "1", "1 !"]
+        );
     }
 }
 
@@ -178,7 +181,7 @@ fn a_call_that_ends_at_its_callers_deadline_is_one_that_its_caller_left() {
 }
 
 #[test]
-fn a_reset_soon_after_a_streams_first_message_fails_it_unless_a_status_came_first() {
+fn a_reset_after_a_streams_first_message_fails_it_unless_a_status_came_first() {
     let begun = |messages| {
         let mut wire = called(1);
         wire.reply(
@@ -187,13 +190,57 @@ fn a_reset_soon_after_a_streams_first_message_fails_it_unless_a_status_came_firs
         );
         wire
     };
+    // A proxy cancels a stream by closing its connection, and nobody hears the error that follows.
+    let unavailable = frame(1, 5, 1, b"\x00\x0bgrpc-status\x0214");
+    assert_eq!(
+        begun(1).flag(19, false, FIN).reply(20, unavailable).flag(20, true, FIN).requests(999),
+        "1"
+    );
+    assert_eq!(begun(1).flag(20, true, FIN).requests(999), "1!");
     // gRPC's clients take any reset before the status for an error, even NO_ERROR.
     for (messages, code) in [(1, 2), (2, 2), (2, 0), (2, 8)] {
         let reset = frame(3, 0, 1, &[0, 0, 0, code]);
         assert_eq!(begun(messages).reply(20, &reset).requests(999), "1!");
+        let mut wire = begun(messages);
+        assert_eq!([wire.requests(900), wire.reply(30_000, &reset).requests(30_001)], ["1", "!"]);
         let status = frame(1, 5, 1, b"\x00\x0bgrpc-status\x010");
         assert_eq!(begun(messages).reply(1, status).reply(20, &reset).requests(999), "1");
         // A client may leave once it has what it wanted, and its service may reset in return.
         assert_eq!(begun(messages).ask(19, &reset).reply(20, &reset).requests(999), "1");
     }
+}
+
+#[test]
+fn a_stream_that_is_silent_for_an_hour_is_still_followed() {
+    let mut wire = called(1);
+    wire.reply(1, [frame(1, 4, 1, b"\x88"), frame(0, 0, 1, &message(9))].concat());
+    assert_eq!([wire.requests(999), wire.requests(3_600_000)], ["1", ""]);
+    assert_eq!(wire.reply(3_600_001, frame(3, 0, 1, &[0, 0, 0, 2])).requests(3_600_002), "!");
+}
+
+#[test]
+fn a_stream_that_a_retiring_connection_declines_counts_for_nothing() {
+    let goaway = |last, code| frame(7, 0, 0, &[0, 0, 0, last, 0, 0, 0, code]);
+    let ended = |at, word: &[u8]| {
+        let mut wire = called(1);
+        wire.ask(0, call(3, CALL_AGAIN, 1)).reply(at, word).ask(at, call(5, CALL_AGAIN, 1));
+        wire.reply(at + 1, frame(1, 5, 1, b"\x88")).flag(at + 2, true, FIN).requests(999)
+    };
+    assert_eq!(ended(1, &goaway(1, 0)), "2");
+    // Those that it has taken are owed an answer, and an error is no retirement.
+    assert_eq!(ended(1, &goaway(3, 0)), "2 3!");
+    assert_eq!(ended(1, &goaway(1, 2)), "2 3! 2!");
+    assert_eq!(called(1).reply(1, goaway(0, 0)).flag(1, true, FIN).requests(999), "1!");
+    // One that was kept past its target is late wherever it goes next.
+    assert_eq!(ended(300, &goaway(1, 0)), "300! 301");
+}
+
+#[test]
+fn a_refused_stream_fails_unless_it_was_over_the_limit_that_the_service_has_set() {
+    let refused = |limit| {
+        let mut wire = called(1);
+        wire.ask(0, call(3, CALL_AGAIN, 1)).reply(1, frame(4, 0, 0, &[0, 3, 0, 0, 0, limit]));
+        wire.reply(1, frame(3, 0, 3, &[0, 0, 0, 7])).reply(2, frame(1, 5, 1, b"\x88")).requests(99)
+    };
+    assert_eq!([refused(1), refused(2), refused(0)], ["2", "1! 2", "1! 2"]);
 }

@@ -1,13 +1,14 @@
 //! What becomes of a task's packets and spans.
 
 mod backlogs;
+mod bounds;
 mod clocks;
 mod connections;
 mod cuts;
+mod failures;
 mod http2;
-mod join;
+mod meter;
 mod protocols;
-mod routes;
 mod targets;
 mod tls;
 mod unknown;

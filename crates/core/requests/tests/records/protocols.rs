@@ -66,7 +66,7 @@ fn http1() -> Script {
 #[test]
 fn http1_is_timed_from_the_last_byte_in_to_the_last_byte_out() {
     check(&http1(), "1! 2 4 1");
-    let mut wire = Wire::excluding(&["GET /a"]);
+    let mut wire = Wire::excluding(&["GET /a"]).opened();
     assert_eq!(play(&mut wire, &http1()), "2 4 1");
     let until_close = "HTTP/1.0 503 No\r\n\r\n";
     assert_eq!(Wire::old().ask(0, GET).reply(1, until_close).flag(9, true, FIN).requests(20), "9!");
@@ -76,15 +76,16 @@ fn http1_is_timed_from_the_last_byte_in_to_the_last_byte_out() {
 fn event_streams_and_slow_readers_are_not_the_hosts_delay() {
     let events = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n";
     assert_eq!(Wire::open().ask(0, GET).reply(2, events).reply(900, "data").requests(20_000), "2");
-    let download = |acknowledged| {
+    let download = |window, acknowledged| {
         let mut wire = Wire::open();
         wire.ask(0, GET).reply(2, "HTTP/1.1 200 OK\r\nContent-Length: 90000\r\n\r\n");
-        assert!(wire.reply(3, [0; 50_000]).take(500).overdue.is_empty());
-        wire.clock = acknowledged;
+        wire.reply(3, [0; 50_000]).acknowledge(3, false, window);
+        assert!(wire.take(500).overdue.is_empty());
+        (wire.windows[0], wire.clock) = (u16::MAX, acknowledged);
         wire.reply(900, [0; 40_000]).ask(901, GET).reply(905, OK).requests(999)
     };
-    // The rest waited for the client to make room, or for the service to write it.
-    assert_eq!([download(899), download(3)], ["3 4", "900 4"]);
+    // The rest waited for the client to make room, for the service to write it, or for either.
+    assert_eq!([download(0, 899), download(999, 3), download(999, 899)], ["3 4", "900 4", "4 ~"]);
 }
 
 #[test]
@@ -292,5 +293,5 @@ fn a_query_that_its_caller_cancels_in_time_counts_for_nothing() {
         (wire.client_port, wire.sequences) = (port, sequences);
         wire.reply(at + 2, postgres_error("57014")).requests(1999)
     };
-    assert_eq!([cancelled(1020, 7), cancelled(1200, 7), cancelled(1020, 8)], ["", "202!", "22!"]);
+    assert_eq!([cancelled(1020, 7), cancelled(1200, 7), cancelled(1020, 8)], ["", "202?", "22!"]);
 }

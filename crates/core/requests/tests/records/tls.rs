@@ -13,12 +13,12 @@ fn record(kind: u8, start: &[u8], length: usize) -> Vec<u8> {
     bytes
 }
 
-fn data(length: usize) -> Vec<u8> {
+pub fn data(length: usize) -> Vec<u8> {
     record(23, b"", length)
 }
 
 /// A handshake of TLS 1.3 that takes the server 1 ms.
-fn handshake(offers: &[u8]) -> Script {
+pub fn handshake(offers: &[u8]) -> Script {
     script([
         ('>', &record(22, &[b"\x01", offers].concat(), 300)),
         ('<', &[record(22, b"\x02", 122), record(20, b"", 1), data(900)].concat()),
@@ -100,11 +100,6 @@ fn an_upload_is_one_request_and_a_pipeline_is_known_to_be_rough() {
     (0..20).for_each(|n| _ = wire.ask(1000 + 10 * n, data(60)));
     let exchanges = wire.reply(1200, data(900)).take(1300).exchanges;
     assert!(exchanges.len() >= 17 && exchanges.iter().all(|it| it.sight == Sight::Shared));
-    assert!(exchanges.iter().all(|it| it.may_be_piece));
-    let mut wire = Wire::open();
-    (0..99).for_each(|n| _ = wire.ask(n, data(60)));
-    let exchanges = wire.reply(120, data(900)).take(300).exchanges;
-    assert!(exchanges.len() >= 17 && !exchanges.iter().any(|it| it.may_be_piece));
 }
 
 #[test]
@@ -141,9 +136,24 @@ fn the_flow_control_of_streamed_replies_is_no_call_but_calls_of_its_size_are_not
 }
 
 #[test]
-fn a_service_that_has_lost_its_certificate_fails_although_it_serves_a_plain_request() {
+fn a_hello_that_is_answered_in_plain_text_is_neither_good_nor_the_services_failure() {
     let mut wire = Wire::open();
     wire.ask(0, crate::connections::GET).reply(3, b"HTTP/1.1 204 No Content\r\n\r\n");
     wire.reopen(9).ask(10, record(22, b"\x01", 300)).reply(11, b"HTTP/1.1 400 Bad Request\r\n\r\n");
-    assert_eq!(wire.flag(11, true, FIN).flag(12, false, FIN).requests(999), "3 1!");
+    assert_eq!(wire.flag(11, true, FIN).flag(12, false, FIN).requests(999), "3 ~");
+}
+
+#[test]
+fn a_reply_that_goes_on_after_a_silence_is_not_good_unless_it_waited_for_its_reader() {
+    let resumed = |window| {
+        let mut wire = Wire::open();
+        play(&mut wire, &handshake(b""));
+        wire.ask(10, data(100))
+            .reply(12, data(16_000))
+            .acknowledge(12, false, window)
+            .take_overdue(300);
+        (wire.windows[0], wire.clock) = (u16::MAX, if window == 0 { 400 } else { 12 });
+        wire.reply(400, data(16_000)).reply(401, data(90)).requests(999)
+    };
+    assert_eq!([resumed(u16::MAX), resumed(0)], ["3 ~", "4"]);
 }

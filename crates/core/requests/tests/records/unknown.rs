@@ -20,7 +20,7 @@ fn a_chunked_reply_is_followed_to_its_end_or_is_unknown() {
 
 #[test]
 fn a_new_tasks_long_pipelines_and_first_lines_are_read_from_the_first() {
-    let mut wire = Wire::excluding(&["/poll"]);
+    let mut wire = Wire::excluding(&["/poll"]).opened();
     wire.obeys = true;
     wire.ask(0, format!("GET /poll?token={} HTTP/1.1\r\n\r\n", "t".repeat(3000))).reply(500, OK);
     assert_eq!(wire.requests(999), "");
@@ -34,6 +34,26 @@ fn a_new_tasks_long_pipelines_and_first_lines_are_read_from_the_first() {
 #[test]
 fn a_reply_that_nothing_waits_for_had_a_request() {
     assert_eq!(Wire::old().ask(0, GET).reply(1, OK.repeat(3)).requests(9), "1 ~ ~");
+}
+
+#[test]
+fn a_pipeline_that_is_met_midway_is_unknown_until_it_is_seen_to_run_empty() {
+    // Each reply answers a request from before the one that was last seen.
+    let mut wire = Wire::old();
+    wire.ask(0, PING.repeat(2)).reply(1, "+PONG\r\n").ask(2, PING).reply(3, "+PONG\r\n".repeat(3));
+    assert_eq!(wire.requests(9), "~ ~ ~ ~");
+    let rounds = (1..=18)
+        .map(|n| wire.ask(10 * n, PING).reply(10 * n + 1, "+PONG\r\n").requests(10 * n + 9));
+    assert_eq!(String::from_iter(rounds), "~".repeat(16) + "11");
+}
+
+#[test]
+fn a_call_that_may_be_the_tasks_own_is_unknown() {
+    let mut wire = Wire::old();
+    wire.may_be_own = true;
+    assert_eq!(wire.reopen(0).ask(0, GET).take_overdue(200), 0);
+    let traffic = wire.reply(300, OK).take(999);
+    assert_eq!((traffic.exchanges.len(), traffic.unknown), (0, 1));
 }
 
 #[test]

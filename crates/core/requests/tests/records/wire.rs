@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tailbound_model::{Mono, SpanFilter};
-use tailbound_requests::{Exchange, Limits, Outcome, Patterns, Ports, Segment, Traffic, Verdict};
+use tailbound_requests::{Exchange, Limits, Outcome, Patterns, Ports, Segment, Traffic};
 
 pub const MS: Duration = Duration::from_millis(1);
 pub const LIMIT: Duration = Duration::from_millis(50);
@@ -35,6 +35,8 @@ pub struct Wire {
     pub windows: [u16; 2],
     /// Whether no more than the start of a packet is copied unless its task asks for that.
     pub obeys: bool,
+    pub may_be_own: bool,
+    limits: Limits,
     untold: Traffic,
 }
 
@@ -55,8 +57,16 @@ impl Wire {
             has_timestamps: true,
             windows: [u16::MAX; 2],
             obeys: false,
+            may_be_own: false,
+            limits: only(LIMIT),
             untold: Traffic::default(),
         }
+    }
+
+    /// The same, seen from its start.
+    pub fn opened(mut self) -> Self {
+        self.flag(0, false, SYN).flag(0, true, SYN);
+        self
     }
 
     pub fn old() -> Self {
@@ -64,9 +74,7 @@ impl Wire {
     }
 
     pub fn open() -> Self {
-        let mut wire = Self::old();
-        wire.flag(0, false, SYN).flag(0, true, SYN);
-        wire
+        Self::old().opened()
     }
 
     /// One whose task has had so much traffic that only the starts of its packets are copied.
@@ -76,6 +84,11 @@ impl Wire {
         assert!(!wire.ports.wants_whole_packets());
         wire.obeys = true;
         wire
+    }
+
+    pub fn promise(&mut self, limits: Limits) {
+        self.limits = limits;
+        self.ports.renew(limits, Arc::default());
     }
 
     /// Goes on with a new connection to the same task.
@@ -143,7 +156,8 @@ impl Wire {
             if is_whole { data } else { &data[..data.len().min(self.copied)] },
         ];
         let packet = packet.concat();
-        let segment = Segment::parse(&packet, 52 + data.len(), outgoing).unwrap();
+        let mut segment = Segment::parse(&packet, 52 + data.len(), outgoing).unwrap();
+        segment.may_be_own = self.may_be_own;
         self.ports.follow(START + MS * at, &segment);
     }
 
@@ -151,6 +165,8 @@ impl Wire {
         let mut traffic = self.ports.take(START + MS * at);
         traffic.exchanges.splice(..0, std::mem::take(&mut self.untold.exchanges));
         traffic.unknown += std::mem::take(&mut self.untold.unknown);
+        traffic.resumed += std::mem::take(&mut self.untold.resumed);
+        traffic.belated_failures += std::mem::take(&mut self.untold.belated_failures);
         traffic
     }
 
@@ -160,19 +176,27 @@ impl Wire {
         self.untold.overdue.len()
     }
 
-    /// The requests up to `at`, such as `3 5! 80?`: each one's milliseconds, and whether it failed
-    /// or went unanswered. Then comes a `~` for each that is unknown.
+    /// The requests up to `at`, such as `3 5! 80?`: each one's most milliseconds, or its least if it has
+    /// no most, and whether it failed or went unanswered. Then comes a `~` for each that is unknown, and a
+    /// `!` for each that has failed after it was given.
     pub fn requests(&mut self, at: u32) -> String {
         let describe = |exchange: &Exchange| {
             let mark = match exchange.outcome {
                 Outcome::Answered => "",
                 Outcome::Failed => "!",
                 Outcome::Unanswered => "?",
+                Outcome::Left => return None,
             };
-            format!("{}{mark}", exchange.took.as_millis())
+            let time = Some(exchange.longest).filter(|it| *it != Duration::MAX);
+            Some(format!("{}{mark}", time.unwrap_or(exchange.took).as_millis()))
         };
-        let Traffic { exchanges, unknown, .. } = self.take(at);
-        let counted = exchanges.iter().filter(|it| it.verdict == Verdict::Counts && !it.counted);
-        counted.map(describe).chain((0..unknown).map(|_| "~".into())).collect::<Vec<_>>().join(" ")
+        let Traffic { exchanges, unknown, belated_failures, resumed, .. } = self.take(at);
+        let (unsure, sure): (Vec<_>, Vec<_>) = exchanges.iter().partition(|it| {
+            let bounds = it.took..it.longest;
+            it.outcome == Outcome::Answered && bounds.contains(&self.limits.tightest)
+        });
+        let marks = [(unknown + resumed + unsure.len() as u64, "~"), (belated_failures, "!")];
+        let marks = marks.into_iter().flat_map(|(count, mark)| (0..count).map(|_| mark.into()));
+        sure.into_iter().filter_map(describe).chain(marks).collect::<Vec<_>>().join(" ")
     }
 }

@@ -17,7 +17,7 @@ use tailbound_client::{
     api::{Endpoint, EventQuery, NewJoinToken, NodeRole},
 };
 use tailbound_devcluster::{Cluster, Config, NodeOptions};
-use tailbound_model::{JobName, JobSpec};
+use tailbound_model::{JobKey, JobSpec};
 use tailbound_sketch::Summary;
 use tailbound_workloads::load::follow;
 use tempfile::TempDir;
@@ -43,7 +43,7 @@ pub(crate) struct Tailbound {
     _dir: TempDir,
     client: Client,
     host: String,
-    services: Vec<(JobName, Replicas)>,
+    services: Vec<(JobKey, Replicas)>,
     /// What the names of log files start with.
     logs: String,
 }

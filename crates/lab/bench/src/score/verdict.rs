@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeMap, mem};
 
-use tailbound_model::JobName;
+use tailbound_model::JobKey;
 use tailbound_sketch::Summary;
 
 use super::gather::{Run, Trial};
@@ -57,7 +57,7 @@ impl Windows {
 
 #[derive(Debug)]
 pub(super) struct Promise {
-    pub service: JobName,
+    pub service: JobKey,
     pub shared: Windows,
     pub alone: Windows,
 }
@@ -86,7 +86,7 @@ pub(super) struct Verdict {
     pub scenario: String,
     pub policy: String,
     pub promises: Vec<Promise>,
-    pub jobs: Vec<JobName>,
+    pub jobs: Vec<JobKey>,
     pub runs: Vec<Outcome>,
     pub refusals: Vec<String>,
 }
@@ -112,7 +112,7 @@ impl Verdict {
     }
 
     fn new(trial: &Trial, policy: &str) -> Self {
-        let promise = |service: JobName| Promise {
+        let promise = |service: JobKey| Promise {
             service,
             shared: Windows::default(),
             alone: Windows::default(),

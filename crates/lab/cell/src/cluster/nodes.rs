@@ -106,6 +106,7 @@ impl<'a> Nodes<'a> {
         let machine = self.machine;
         let mut init = self.command("server")?;
         init.args(["--init-only", "--advertise", &machine.address.to_string()]);
+        init.env("TAILBOUND_EXPECT_SERVERS", machine.part.controls.len().to_string());
         let status = init.status().context("starting Tailbound")?;
         ensure!(status.success(), "founding failed; see {}", machine.file("server.log").display());
         let read = |name| fs::read_to_string(self.folder.path().join("server").join(name));

@@ -55,7 +55,13 @@ pub(crate) fn run(options: &Options) -> Result<()> {
         runs.values().for_each(work::print_tasks);
         return Ok(());
     }
-    report::print(&Vec::from_iter(runs.into_values()), options.with_void)
+    report::print(&Vec::from_iter(runs.into_values()), options.with_void);
+    Ok(())
+}
+
+/// Scores the records in one folder.
+pub(crate) fn print(folder: &Path) -> Result<()> {
+    run(&Options { folders: vec![folder.into()], with_void: false, tasks: false })
 }
 
 fn gather(path: &Path, runs: &mut BTreeMap<(u64, usize), Gathered>) -> Result<()> {

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
-
 use super::{
     Gathered, busy_share, mean, promises::Windows, reactions, stalled_share, stolen_share,
     work::Work,
@@ -17,7 +15,7 @@ struct Entry<'a> {
     work: Work,
 }
 
-pub(super) fn print(all: &[Gathered], with_void: bool) -> Result<()> {
+pub(super) fn print(all: &[Gathered], with_void: bool) {
     print_runs(all);
     let valid = || all.iter().filter(|run| with_void || run.void().is_none());
     let mut groups = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
@@ -32,7 +30,11 @@ pub(super) fn print(all: &[Gathered], with_void: bool) -> Result<()> {
         let is_baseline =
             |it: &&Gathered| it.run.part.policy == Policy::Alone && it.run.scenario == *scenario;
         let alone: Vec<_> = valid().filter(is_baseline).collect();
-        alone.first().with_context(|| format!("{name} has no valid run of alone"))?;
+        if alone.is_empty() {
+            println!("\n## {name}, {load:?}\n\nWith no valid run of alone, nothing can be scored.");
+            print_each_run(scenario, policies.values().flatten().copied(), None);
+            continue;
+        }
         let left = 1.0 - busy_share(alone.iter().flat_map(|run| run.hosts()));
         let entry =
             |(name, runs): (String, Vec<_>)| Entry { name, work: Work::of(&runs, left), runs };
@@ -42,8 +44,40 @@ pub(super) fn print(all: &[Gathered], with_void: bool) -> Result<()> {
         print_verdicts(scenario, &entries, &alone);
         print_kinds(scenario, &entries);
         entries.iter().for_each(|entry| print_reactions(scenario, entry));
+        print_each_run(scenario, entries.iter().flat_map(|entry| entry.runs.clone()), Some(left));
     }
-    Ok(())
+}
+
+/// The runs of `alone` differ only by noise, so a policy's gain must exceed their spread.
+fn print_each_run<'a>(
+    scenario: &Scenario,
+    runs: impl Iterator<Item = &'a Gathered>,
+    left: Option<f64>,
+) {
+    println!(
+        "\nEach run: bad windows, and the p99 in ms that half and nine tenths of the seconds stay within."
+    );
+    let promised = || scenario.services.iter().enumerate().filter(|(_, it)| it.traffic.is_some());
+    let names = promised().map(|(_, service)| service.name.as_str());
+    head(["Policy", "Seed", "Harvest", "CPU seconds finished"].into_iter().chain(names));
+    for run in runs {
+        let work = Work::of(&[run], left.unwrap_or(1.0));
+        let cells = [
+            run.run.part.policy.to_string(),
+            run.run.seed.to_string(),
+            left.map(|_| format!("{:.2}", work.harvest())).unwrap_or_default(),
+            format!("{:.0}", work.kinds.iter().map(|kind| kind.finished).sum::<f64>()),
+        ];
+        row(cells.into_iter().chain(promised().map(|(index, _)| {
+            let served = run.all(|seen| &seen.services).filter(|served| served.service == index);
+            let mut tails = Vec::from_iter(served.flat_map(|it| &it.seconds).map(|it| it.p99_us));
+            tails.sort_unstable();
+            let ms =
+                |tenths| tails.get(tails.len() * tenths / 10).map_or(0.0, |us| *us as f64 / 1e3);
+            let Windows { bad, count, .. } = Windows::of(&[run], index);
+            format!("{bad} of {count}; {:.1}, {:.1}", ms(5), ms(9))
+        })));
+    }
 }
 
 fn head(columns: impl IntoIterator<Item = impl AsRef<str>>) {

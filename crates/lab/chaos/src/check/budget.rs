@@ -8,7 +8,7 @@ use super::{
     log::{Amount, amount},
 };
 
-fn exceeds(committed: Amount, budget: Amount) -> bool {
+pub fn exceeds(committed: Amount, budget: Amount) -> bool {
     committed.iter().zip(budget).any(|(committed, budget)| *committed > budget)
 }
 

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, Result};
 use serde_json::Value;
+use tailbound_workloads::numbered;
 
 use super::log::{Log, Sighting};
 use crate::history::{
@@ -124,6 +125,11 @@ pub struct Facts<'a> {
     pub stuck: Vec<(Time, &'a str)>,
     /// The sums that the store acknowledged.
     pub sums: Vec<(Time, u64)>,
+    pub routed: Vec<(Time, &'a numbered::Sighting)>,
+    /// The hosts that were slow or lossy, and since when.
+    pub impaired: Vec<(Time, &'a str)>,
+    /// The services that may grow and move, with the replicas that each must keep.
+    pub elastic: BTreeMap<&'a str, usize>,
     pub full_disks: Vec<Range<Time>>,
     /// By host, the running total of what its paced job sent.
     pub received: BTreeMap<&'a str, Vec<(Time, u64)>>,
@@ -153,6 +159,9 @@ impl<'a> Facts<'a> {
                     facts.note(node, *condition, *active, at);
                 }
                 Entry::Stuck { waiting_for } => facts.stuck.push((at, waiting_for)),
+                Entry::Impaired { host } => facts.impaired.push((at, host)),
+                Entry::Elastic { job, replicas } => _ = facts.elastic.insert(job, *replicas),
+                Entry::Routed { sighting } => facts.routed.push((at, sighting)),
                 Entry::Stored { sum } => facts.sums.push((at, *sum)),
                 Entry::FullDisk { since } => facts.full_disks.push(*since..at),
                 Entry::Received { host, bytes } => {
@@ -198,11 +207,13 @@ impl<'a> Facts<'a> {
         self.spells.iter().filter(move |spell| spell.node == node)
     }
 
-    /// The successful reads whose path, without its query, ends so.
+    /// The successful reads whose path, without its query, ends so. Callers' windows have a check of their own.
     pub fn answers(&self, ending: &str) -> Vec<(Range<Time>, &'a Exchange, &'a Value)> {
         let read = |&(at, exchange): &Timed<'a>| {
             let path = exchange.request.path.split('?').next()?;
-            let is_wanted = exchange.request.method == Method::Get && path.ends_with(ending);
+            let is_wanted = exchange.request.method == Method::Get
+                && path.ends_with(ending)
+                && !exchange.request.is_of_callers();
             Some((exchange.sent..at, exchange, exchange.outcome.success().filter(|_| is_wanted)?))
         };
         self.exchanges.iter().filter_map(read).collect()

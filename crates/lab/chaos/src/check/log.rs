@@ -20,6 +20,11 @@ pub fn amount(value: &Value) -> Amount {
     [millicores(&value["cpu"]), value["memory"].as_i64().unwrap_or(0)]
 }
 
+/// An event's position in the log.
+pub fn index(event: &Value) -> u64 {
+    event["index"].as_u64().unwrap_or(0)
+}
+
 /// What one event did to a host's books.
 pub struct Booking<'a> {
     pub event: &'a Value,
@@ -72,7 +77,7 @@ impl<'a> Log<'a> {
 
     /// The latest time at which an event can have been committed.
     pub fn time_of(&self, event: &Value) -> Time {
-        self.committed(event["index"].as_u64().unwrap_or(0)).end
+        self.committed(index(event)).end
     }
 
     pub fn of_kind(&self, kind: &str) -> impl Iterator<Item = &'a Value> {

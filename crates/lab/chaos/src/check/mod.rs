@@ -15,7 +15,12 @@ mod log;
 mod outcomes;
 mod paced;
 mod quorum;
+mod quotas;
+mod replicas;
 mod reports;
+mod routing;
+mod sickness;
+mod stand_ins;
 mod states;
 mod tasks;
 #[cfg(test)]
@@ -28,7 +33,7 @@ use std::fmt;
 use anyhow::Result;
 use facts::Facts;
 
-use crate::history::{Record, Time};
+use crate::history::{Record, Time, Workload};
 
 /// The most violations that are printed for one check.
 const SHOWN: usize = 5;
@@ -37,18 +42,26 @@ const CLOCK_SLACK: f64 = 0.1;
 
 type Check = fn(&Facts, &mut Finding);
 
-const CHECKS: [(&str, Check); 19] = [
+/// These judge every run.
+const COMMON: [(&str, Check); 10] = [
     ("durability", durability::check),
-    ("refusals", quorum::check_refusals),
     ("recovery", quorum::check_recovery),
     ("linearizability", linearizable::check),
     ("budgets", budget::check),
+    ("quotas", quotas::check),
     ("freshness", freshness::check),
-    ("throttling", throttle::check),
     ("guaranteed tasks", tasks::check),
+    ("sick hosts", sickness::check),
+    ("endpoints", endpoints::check),
+    ("routing", routing::check),
+];
+const OF_FULL_WORKLOAD: [(&str, Check); 13] = [
+    ("refusals", quorum::check_refusals),
+    ("throttling", throttle::check),
     ("deploys", deploys::check),
     ("latency counts", counts::check),
     ("latency figures", figures::check),
+    ("callers' counts", routing::check_counts),
     ("history", kept::check),
     ("reports", reports::check),
     ("promise states", states::check),
@@ -56,8 +69,8 @@ const CHECKS: [(&str, Check); 19] = [
     ("volumes", volumes::check),
     ("outcomes", outcomes::check),
     ("full disks", full_disks::check),
-    ("endpoints", endpoints::check),
 ];
+const OF_BYSTANDERS: [(&str, Check); 1] = [("replicas", replicas::check)];
 
 /// The result of one check.
 #[derive(Debug, Default)]
@@ -83,17 +96,22 @@ pub struct Report {
 /// Fails only if the records are not those of a run.
 pub fn check(records: &[Record]) -> Result<Report> {
     let facts = Facts::gather(records)?;
-    let findings = CHECKS.map(|(name, check)| {
+    let own = match facts.stage.workload {
+        Workload::Full => &OF_FULL_WORKLOAD[..],
+        Workload::Bystanders => &OF_BYSTANDERS,
+    };
+    let findings = COMMON.iter().chain(own).map(|&(name, check)| {
         let mut finding = Finding::default();
         check(&facts, &mut finding);
         finding.violations.sort_by(|a, b| a.0.total_cmp(&b.0));
         (name, finding)
     });
     let faults = facts.faults.iter().map(|(at, name)| (*at, (*name).to_owned())).collect();
-    Ok(Report { began: facts.began, faults, findings: findings.into() })
+    Ok(Report { began: facts.began, faults, findings: findings.collect() })
 }
 
 impl Report {
+    /// Whether no check found a violation.
     pub fn passed(&self) -> bool {
         self.findings.iter().all(|(_, finding)| finding.violations.is_empty())
     }

@@ -29,7 +29,14 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
         let windows = last_windows(facts, server, job, &period);
         let sum = |of: &str| windows.iter().filter_map(|it| it.pointer(of)?.as_u64()).sum::<u64>();
         let (requests, missed) = (sum("/count"), sum("/targets/0/missed"));
-        let kept = missed as f64 <= ALLOWED_SHARE * requests as f64;
+        let busy = windows.iter().filter(|it| it["count"] != 0).count() as u64;
+        let unreachable = promise["unreachable_seconds"].as_u64().unwrap_or(0);
+        let empty = ((period.end - period.start) as u64).saturating_sub(busy);
+        if unreachable > empty {
+            let said = format!("{unreachable} s, and only {empty} s had no requests");
+            finding.fail(during.end, format!("{server} reports {job} as unreachable for {said}"));
+        }
+        let kept = verdict(requests, missed, (unreachable * requests).div_ceil(busy.max(1)));
         let due = json!([requests, missed, sum("/bad_seconds"), kept]);
         let shown = json!([
             promise["requests"],
@@ -53,6 +60,12 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
         }
     }
     finding.evidence = format!("{} reports, which had to list {breaches} breaches", reports.len());
+}
+
+/// There is none if it turns on the requests that unreachable seconds would have `lost`.
+fn verdict(requests: u64, missed: u64, lost: u64) -> Option<bool> {
+    let is_kept = |lost| (missed + lost) as f64 <= ALLOWED_SHARE * (requests + lost) as f64;
+    (is_kept(0) == is_kept(lost)).then(|| is_kept(0))
 }
 
 fn number(value: &Value) -> Time {

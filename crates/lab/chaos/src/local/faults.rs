@@ -386,7 +386,11 @@ async fn lose_both(rig: &mut Rig, agent: &[String], leader: &[String]) -> Result
 
 async fn vanish(rig: &mut Rig, node: &[String]) -> Result<()> {
     rig.isolate(node)?;
-    kill(rig, node, RESTART).await?;
+    rig.kill(node)?;
+    rig.wait(RESTART).await;
+    // A node that is logged as cut off and not down must be running, and this one does not listen yet.
+    rig.note(node, Condition::CutOff, false);
+    rig.restart(node)?;
     rig.heal()
 }
 

@@ -19,6 +19,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use catalogue::Fault;
 use clap::ValueEnum;
+pub use network::Network;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use rig::Rig;
 use rustix::thread::UnshareFlags;
@@ -52,13 +53,16 @@ pub struct Options {
     /// The build to put the faults to; by default this one.
     #[arg(long)]
     program: Option<PathBuf>,
+    /// A build of another release, which every second server, relay and agent runs.
+    #[arg(long)]
+    mixed_with: Option<PathBuf>,
     /// Keep the history and the nodes' logs in this folder.
     #[arg(long)]
     keep: Option<PathBuf>,
 }
 
-/// Runs the faults, and gives the history.
-pub fn run(options: &Options) -> Result<Vec<Record>> {
+/// Gives this thread, and all that it starts, a network and a scratch folder of their own.
+pub fn isolate() -> Result<&'static Path> {
     ensure!(rustix::process::geteuid().is_root(), "a fault run needs root, to make namespaces");
     // SAFETY: only the unsharing of file descriptors can break other threads, and it is not asked for.
     unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNET | UnshareFlags::NEWNS) }
@@ -68,6 +72,12 @@ pub fn run(options: &Options) -> Result<Vec<Record>> {
     execute("mount", ["-t", "tmpfs", "-o", "mode=755", "chaos", SCRATCH])?;
     // Or the depot's own mount namespace would hold on to the disks that lose power.
     execute("mount", ["--make-shared", SCRATCH])?;
+    Ok(Path::new(SCRATCH))
+}
+
+/// Runs the faults, and gives the history.
+pub fn run(options: &Options) -> Result<Vec<Record>> {
+    isolate()?;
     clocks::mount()?;
     let kept = options.keep.as_deref().unwrap_or(SCRATCH.as_ref());
     fs::create_dir_all(kept).with_context(|| format!("creating {}", kept.display()))?;

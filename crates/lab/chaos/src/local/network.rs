@@ -9,11 +9,13 @@ use rustix::process::Pid;
 
 use super::{execute, scratch};
 
+/// The nodes' namespaces. Call [`isolate`](super::isolate) first.
 pub struct Network {
     addresses: BTreeMap<String, Ipv4Addr>,
 }
 
 impl Network {
+    /// Makes one for each node.
     pub fn build(nodes: &[String]) -> Result<Self> {
         execute("ip", "link set lo up".split(' '))?;
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
@@ -60,6 +62,7 @@ impl Network {
         Ok(inside.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?)).collect())
     }
 
+    /// Where a node is reached.
     pub fn address(&self, node: &str) -> Ipv4Addr {
         self.addresses[node]
     }
@@ -67,6 +70,29 @@ impl Network {
     /// Every node but `these`.
     pub fn others(&self, these: &[String]) -> Vec<String> {
         self.addresses.keys().filter(|node| !these.contains(node)).cloned().collect()
+    }
+
+    /// Makes every node see the clients at one address, as it would a load balancer.
+    pub fn give_clients_one_address(&self) -> Result<()> {
+        let own = Ipv4Addr::new(10, 0, 0, 1);
+        execute("ip", format!("address add {own} dev lo").split(' '))?;
+        self.addresses.iter().try_for_each(|(node, address)| {
+            execute("ip", format!("route add {address} dev {node} src {own}").split(' '))
+        })
+    }
+
+    /// Drops this percentage of all packets to and from `nodes`, the clients' too, in place of any earlier loss.
+    pub fn lose(&self, nodes: &[String], percent: u8) -> Result<()> {
+        let mut commands = String::from("add table ip loss; flush table ip loss");
+        for (hook, end) in [("prerouting", "saddr"), ("postrouting", "daddr")] {
+            commands +=
+                &format!("; add chain ip loss {hook} {{ type filter hook {hook} priority 0; }}");
+            for address in nodes.iter().map(|node| self.address(node)) {
+                let lot = format!("numgen random mod 100 offset 1 <= {percent}");
+                commands += &format!("; add rule ip loss {hook} ip {end} {address} {lot} drop");
+            }
+        }
+        nft(&commands)
     }
 
     /// Drops what each pair's first group sends to its second, in one step that ends earlier cuts.

@@ -83,7 +83,7 @@ impl Rig {
             host_cpus: (0..agents.len()).map(|host| cpus.of_host(host).to_string()).collect(),
             ..Config::new(options.program.clone().map_or_else(env::current_exe, Ok)?)
         };
-        for node in &nodes {
+        for (place, node) in nodes.iter().enumerate() {
             let mut prefix = vec!["nsenter".into(), format!("--net={}", Network::namespace(node))];
             let allowed = if agents.contains(node) { cpus.all() } else { cpus.without_hogs() };
             prefix.extend(["taskset".into(), "--cpu-list".into(), allowed]);
@@ -103,7 +103,9 @@ impl Rig {
                 args.push(format!("--task-dir={}", disks::for_tasks(node)?));
             }
             let ip = Some(network.address(node).into());
-            config.nodes.insert(node.clone(), NodeOptions { prefix, args, ip });
+            let other = options.mixed_with.as_deref().filter(|_| place % 2 == 1);
+            let program = other.map(std::fs::canonicalize).transpose()?;
+            config.nodes.insert(node.clone(), NodeOptions { prefix, program, args, ip });
         }
         let witness = |host: &String| {
             Witness::start(host, Network::namespace(host).as_ref(), journal.clone())
@@ -168,7 +170,7 @@ impl Rig {
     pub fn kill(&mut self, nodes: &[String]) -> Result<()> {
         self.signal(nodes, Signal::KILL)?;
         self.note(nodes, Condition::Down, true);
-        nodes.iter().try_for_each(|node| self.cluster.kill(node))
+        nodes.iter().try_for_each(|node| self.cluster.kill_child(node))
     }
 
     /// Asks a node to end, and waits until it has.
@@ -191,7 +193,7 @@ impl Rig {
             return Ok(false);
         }
         self.note(slice::from_ref(node), Condition::Stopped, true);
-        self.cluster.kill(node).map(|()| true)
+        self.cluster.kill_child(node).map(|()| true)
     }
 
     /// Takes a dead server out of the cluster, and leaves an empty disk and a new token in its place.
@@ -243,7 +245,7 @@ impl Rig {
     pub fn restart(&mut self, nodes: &[String]) -> Result<()> {
         self.note(nodes, Condition::Down, false);
         self.note(nodes, Condition::Stopped, false);
-        nodes.iter().try_for_each(|node| self.cluster.restart(node))
+        nodes.iter().try_for_each(|node| self.cluster.restart_child(node))
     }
 
     pub fn pause(&self, nodes: &[String]) -> Result<()> {

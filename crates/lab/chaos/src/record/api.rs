@@ -2,14 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tailbound_client::{Client, Target};
 
+use super::clients::events_path;
 use crate::{
-    history::{Entry, Exchange, Journal, Method, Outcome, Request},
+    history::{Entry, Exchange, Journal, Method, Outcome, QUOTA, Request, TEAM},
     sleep,
 };
 
@@ -25,8 +26,10 @@ impl Request {
         Self { method: Method::Get, path: path.into(), key: None, body: Value::Null }
     }
 
-    pub fn submit(spec: Value) -> Self {
-        let path = format!("/v1/jobs/{}", spec["name"].as_str().expect("a job has a name"));
+    pub fn submit(mut spec: Value) -> Self {
+        let name = spec["name"].as_str().expect("a job has a name");
+        let path = format!("/v1/jobs/{name}");
+        spec["name"] = name.rsplit('/').next().into();
         Self { method: Method::Put, key: Some(format!("put{path}")), path, body: spec }
     }
 
@@ -74,7 +77,9 @@ impl Api {
 
     /// One attempt at one server.
     pub async fn send_to(&self, server: &str, request: &Request) -> Outcome {
-        let url = format!("{}{}", self.urls[server], request.path);
+        // The history names a team's job as events do, with a plain slash.
+        let path = request.path.replace(&format!("/{TEAM}/"), &format!("/{TEAM}%2F"));
+        let url = format!("{}{path}", self.urls[server]);
         let mut builder = match request.method {
             Method::Get => self.http.get(url),
             Method::Put => self.http.put(url).json(&request.body),
@@ -176,5 +181,51 @@ impl Api {
     pub async fn hosts(&self) -> Result<Vec<Value>> {
         let hosts = |list: &Value| list["hosts"].as_array().cloned();
         self.poll("the hosts", None, "/v1/hosts", hosts).await.context("listing the hosts")
+    }
+
+    pub async fn set_quota(&self) -> Result<()> {
+        let body = json!({ "cpu": QUOTA[0] as f64 / 1e3, "memory": QUOTA[1] });
+        let request =
+            Request { method: Method::Put, key: None, path: format!("/v1/teams/{TEAM}"), body };
+        let outcome = self.in_time("the team's quota", self.settle(&request)).await?;
+        ensure!(outcome.success().is_some(), "the quota was not set: {outcome:?}");
+        Ok(())
+    }
+
+    /// Waits until all of a new job's tasks are ready, and gives the first.
+    pub async fn start_job(&self, spec: Value) -> Result<Value> {
+        let request = Request::submit(spec);
+        let name = request.body["name"].as_str().unwrap_or_default();
+        let outcome = self.in_time(name, self.settle(&request)).await?;
+        ensure!(outcome.success().is_some(), "{name} was not admitted: {outcome:?}");
+        let ready = |job: &Value| (job["ready"] == job["wanted"]).then(|| job["tasks"][0].clone());
+        self.poll(&format!("{name} to be ready"), None, &request.path, ready).await
+    }
+
+    pub async fn wait_for_batch_jobs(&self) -> Result<()> {
+        let is_done = |list: &Value| {
+            let is_busy = |job: &Value| job["batch"] == true && job["state"] == "running";
+            (!list["jobs"].as_array()?.iter().any(is_busy)).then_some(())
+        };
+        self.poll("the batch jobs to end", None, "/v1/jobs?limit=10000", is_done).await
+    }
+
+    pub async fn wait_for_batch_queue(&self) -> Result<()> {
+        let is_idle = |cluster: &Value| {
+            (cluster["tasks"]["queued"] == 0 && cluster["tasks"]["placed"] == 0).then_some(())
+        };
+        self.poll("the batch queue to empty", None, "/v1/cluster", is_idle).await
+    }
+
+    /// Reads the events afresh, so that any that changed since they were followed will show.
+    pub async fn read_all_events(&self) -> Result<()> {
+        let mut after = None;
+        loop {
+            let turn = |page: &Value| Some((page["cursor"].as_u64(), page["next"].is_null()));
+            match self.poll("the events", None, &events_path(after), turn).await? {
+                (_, true) => return Ok(()),
+                (cursor, false) => after = cursor,
+            }
+        }
     }
 }

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::Api;
 use crate::{
-    history::{HALF_FAILING, HALF_KILLED, Request, SHORT_LIVED},
+    history::{HALF_FAILING, HALF_KILLED, Request, SHORT_LIVED, TEAM},
     sleep,
 };
 
@@ -103,6 +103,13 @@ impl Clients {
     /// Leaves the choice of hosts to the cluster, which must pass over the silent ones.
     pub async fn roam(self: Arc<Self>) {
         self.borrow(self.job(None, 1, 3, self.api.draw(2) == 0)).await;
+    }
+
+    /// Asks for up to all of a team's quota of CPU, and most of its memory.
+    pub async fn contend_for_quota(self: Arc<Self>) {
+        let mut spec = self.job(None, 1 + self.api.draw(2) as u64, 1 + self.api.draw(3), false);
+        spec["name"] = format!("{TEAM}/{}", self.new_name()).into();
+        self.borrow(spec).await;
     }
 
     /// Submits a first version that keeps exiting, and gives it time to be taken for rolled out.

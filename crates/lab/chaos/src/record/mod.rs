@@ -1,27 +1,30 @@
 //! The workload, and the record of all that it sent and received. It knows nothing of the faults.
 
 mod api;
+mod bystanders;
 mod clients;
+mod crowd;
 mod paced;
 mod residents;
+mod routed;
 mod store;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Result;
 pub use api::Api;
-use clients::{Arena, Clients, events_path, latency_path};
+pub use bystanders::Bystanders;
+use clients::{Arena, Clients, latency_path};
+use crowd::Crowd;
 pub use residents::STEADY_CLOCK;
 use residents::{Load, Residents, stage_breaches};
 use serde_json::Value;
 pub use store::DEPOT;
 use store::Writer;
 use tailbound_client::Target;
-use tokio::sync::Semaphore;
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    history::{Entry, Journal, Request, Time},
+    history::{Entry, Journal, OF_CALLERS, Request, Time},
     sleep,
 };
 
@@ -51,8 +54,7 @@ pub struct Recorder {
     clients: Arc<Clients>,
     writer: Option<Writer>,
     began: Time,
-    stop: CancellationToken,
-    running: TaskTracker,
+    crowd: Crowd,
 }
 
 impl Recorder {
@@ -61,6 +63,7 @@ impl Recorder {
         let run = format!("chaos{}", journal.now() as u64 % 100_000);
         let api = Api::connect(target, journal, options.seed).await?;
         api.wait_until_whole().await?;
+        api.set_quota().await?;
         let residents = Residents::admit(&api, &run, &options).await?;
         let arena = |host: &Value| {
             let name = residents.contested.iter().find(|name| host["name"] == **name)?;
@@ -71,85 +74,71 @@ impl Recorder {
         let clients = Clients::new(api.clone(), run, arenas);
         api.journal.log(Entry::Began(residents.stage.clone()));
 
-        let (stop, running) = Default::default();
+        let crowd = Crowd::default();
         let writer = residents.store.as_ref().map(|store| store.write(api.clone()));
         let began = api.journal.now();
-        let recorder =
-            Self { began, api, residents, clients: Arc::clone(&clients), writer, stop, running };
-        recorder.repeat(0.04, 24, &clients, Clients::contend);
-        recorder.repeat(0.15, 8, &clients, Clients::hoard);
-        recorder.repeat(0.05, 64, &clients, Clients::probe_freshness);
-        recorder.repeat(0.025, 64, &clients, Clients::read);
-        recorder.repeat(0.5, 4, &clients, Clients::follow_events);
+        let recorder = Self { began, api, residents, clients: Arc::clone(&clients), writer, crowd };
+        recorder.crowd.repeat(0.04, 24, &clients, Clients::contend);
+        recorder.crowd.repeat(0.15, 8, &clients, Clients::hoard);
+        recorder.crowd.repeat(0.05, 64, &clients, Clients::probe_freshness);
+        recorder.crowd.repeat(0.025, 64, &clients, Clients::read);
+        recorder.crowd.repeat(0.5, 4, &clients, Clients::follow_events);
         for (every, replicas) in WIDE_JOBS {
-            recorder.repeat(every, 2, &clients, move |clients| clients.contend_widely(replicas));
+            recorder
+                .crowd
+                .repeat(every, 2, &clients, move |clients| clients.contend_widely(replicas));
         }
-        recorder.repeat(0.25, 16, &clients, Clients::roam);
-        recorder.repeat(1.0, 16, &clients, Clients::deploy_short_lived);
+        recorder.crowd.repeat(0.25, 16, &clients, Clients::roam);
+        recorder.crowd.repeat(0.2, 16, &clients, Clients::contend_for_quota);
+        recorder.crowd.repeat(1.0, 16, &clients, Clients::deploy_short_lived);
         let shared = recorder.residents.shared.clone();
-        recorder.repeat(5.0, 4, &clients, move |clients| clients.deploy_shared(shared.clone()));
+        recorder
+            .crowd
+            .repeat(5.0, 4, &clients, move |clients| clients.deploy_shared(shared.clone()));
         let turning = recorder.residents.turning.clone();
-        recorder.repeat(11.0, 1, &clients, move |clients| clients.deploy(turning.clone()));
+        recorder.crowd.repeat(11.0, 1, &clients, move |clients| clients.deploy(turning.clone()));
         let shared = recorder.residents.stage.shared_job.clone();
-        recorder.repeat(0.1, 16, &clients, move |clients| clients.read_version(shared.clone()));
+        recorder
+            .crowd
+            .repeat(0.1, 16, &clients, move |clients| clients.read_version(shared.clone()));
         let reads = LATENCY_READS.map(|read| (&recorder.residents.counter, read));
         let lossy = (&recorder.residents.stage.lossy_counter, LATENCY_READS[0]);
         for (counter, (every, seconds, step)) in reads.into_iter().chain([lossy]) {
             let counter = counter.clone();
-            recorder.repeat(every, 8, &clients, move |it| {
+            recorder.crowd.repeat(every, 8, &clients, move |it| {
                 it.read_latency(counter.clone(), seconds, step)
             });
         }
         for job in recorder.residents.stage.compared.clone() {
-            recorder.repeat(1.0, 8, &clients, move |it| it.read_latency(job.clone(), 20, 1));
+            recorder.crowd.repeat(1.0, 8, &clients, move |it| it.read_latency(job.clone(), 20, 1));
         }
         let services = Vec::from_iter(recorder.residents.load.iter().map(|it| it.job.clone()));
-        recorder.repeat(0.05, 64, &clients, move |it| it.read_state(services.clone()));
+        recorder.crowd.repeat(0.05, 64, &clients, move |it| it.read_state(services.clone()));
         let listed = recorder.residents.stage.listed_job.clone();
-        recorder.repeat(0.1, 64, &clients, move |it| it.read_endpoints(listed.clone()));
+        recorder.crowd.repeat(0.1, 64, &clients, move |it| it.read_endpoints(listed.clone()));
         if let Some(store) = &recorder.residents.store {
             let (spec, depot) = (store.spec.clone(), recorder.residents.stage.depot.clone());
             let depot = depot.expect("the store runs on it");
-            recorder.repeat(1.5, 8, &clients, move |it| it.submit_half_failing(depot.clone()));
-            recorder.repeat(STORE_CHANGE_SECONDS, 1, &clients, move |it| {
+            recorder
+                .crowd
+                .repeat(1.5, 8, &clients, move |it| it.submit_half_failing(depot.clone()));
+            recorder.crowd.repeat(STORE_CHANGE_SECONDS, 1, &clients, move |it| {
                 it.disturb_store(spec.clone())
             });
         }
         for server in recorder.api.servers() {
-            recorder.repeat(0.5, 16, &clients, move |clients| clients.submit_batch(server.clone()));
+            recorder
+                .crowd
+                .repeat(0.5, 16, &clients, move |clients| clients.submit_batch(server.clone()));
         }
         let (api, services) = (recorder.api.clone(), recorder.residents.breached.clone());
-        recorder.running.spawn(stage_breaches(api, services, recorder.stop.clone()));
+        recorder.crowd.running.spawn(stage_breaches(api, services, recorder.crowd.stop.clone()));
         Ok(recorder)
-    }
-
-    /// Starts `action` every so many seconds, without waiting for it, unless `most` are under way.
-    fn repeat<F: Future<Output = ()> + Send + 'static>(
-        &self,
-        seconds: f64,
-        most: usize,
-        clients: &Arc<Clients>,
-        action: impl Fn(Arc<Clients>) -> F + Send + 'static,
-    ) {
-        let (clients, running) = (Arc::clone(clients), self.running.clone());
-        let slots = Arc::new(Semaphore::new(most));
-        self.running.spawn(self.stop.clone().run_until_cancelled_owned(async move {
-            while let Ok(slot) = Arc::clone(&slots).acquire_owned().await {
-                let work = action(Arc::clone(&clients));
-                running.spawn(async move {
-                    work.await;
-                    drop(slot);
-                });
-                sleep(seconds).await;
-            }
-        }));
     }
 
     /// Settles every open write, takes a last look at the cluster, and stops the resident jobs.
     /// No fault may be in force.
     pub async fn finish(mut self) -> Result<()> {
-        self.stop.cancel();
-        self.running.close();
         if let Err(error) = self.wind_down().await {
             // The history says so too, and what it holds can still be checked.
             eprintln!("{error:#}");
@@ -159,14 +148,10 @@ impl Recorder {
 
     async fn wind_down(&mut self) -> Result<()> {
         let api = &self.api;
-        api.wait_until_whole().await?;
-        api.in_time("every write to be settled", self.running.wait()).await?;
+        self.crowd.disperse(api).await?;
         let ended = api.journal.now() as u64;
         sleep(QUIET_SECONDS).await;
-        let is_idle = |cluster: &Value| {
-            (cluster["tasks"]["queued"] == 0 && cluster["tasks"]["placed"] == 0).then_some(())
-        };
-        if api.poll("the batch queue to empty", None, "/v1/cluster", is_idle).await.is_err() {
+        if api.wait_for_batch_queue().await.is_err() {
             self.ask_after_unfinished_jobs().await?;
         }
 
@@ -180,11 +165,7 @@ impl Recorder {
         if let Some(writer) = &self.writer {
             let _ = api.in_time("the store to take a write", writer.next_write()).await;
         }
-        let is_done = |list: &Value| {
-            let is_busy = |job: &Value| job["batch"] == true && job["state"] == "running";
-            (!list["jobs"].as_array()?.iter().any(is_busy)).then_some(())
-        };
-        let _ = api.poll("the batch jobs to end", None, "/v1/jobs?limit=10000", is_done).await;
+        let _ = api.wait_for_batch_jobs().await;
 
         let period = format!("from={}&to={ended}", self.began as u64);
 
@@ -215,7 +196,9 @@ impl Recorder {
                 .step_by(LATENCY_PAGE_SECONDS as usize)
                 .flat_map(|from| {
                     let to = ended.min(from + LATENCY_PAGE_SECONDS);
-                    measured.iter().map(move |job| latency_path(job, from..to, 1))
+                    let path = move |job: &String| latency_path(job, from..to, 1);
+                    let called = path(&self.residents.stage.routed_job) + OF_CALLERS;
+                    measured.iter().map(path).chain([called])
                 });
             let reports = measured.iter().map(|job| format!("/v1/report?job={job}&{period}"));
             let books = ["/v1/cluster", "/v1/hosts"].map(str::to_owned);
@@ -223,7 +206,7 @@ impl Recorder {
                 api.poll(&path, Some(&server), &path, |_| Some(())).await?;
             }
         }
-        self.read_all_events().await?;
+        api.read_all_events().await?;
         for job in &self.residents.jobs {
             api.in_time(job, api.settle(&Request::stop(job))).await?;
         }
@@ -242,17 +225,5 @@ impl Recorder {
             self.api.send(&Request::get(path)).await;
         }
         Ok(())
-    }
-
-    /// Reads the events afresh, so that any that changed since they were followed will show.
-    async fn read_all_events(&self) -> Result<()> {
-        let mut after = None;
-        loop {
-            let turn = |page: &Value| Some((page["cursor"].as_u64(), page["next"].is_null()));
-            match self.api.poll("the events", None, &events_path(after), turn).await? {
-                (_, true) => return Ok(()),
-                (cursor, false) => after = cursor,
-            }
-        }
     }
 }

@@ -30,6 +30,13 @@ pub fn writer(name: String, host: &str) -> Value {
     })
 }
 
+/// Listens where the machine of `neighbour` can reach.
+pub async fn listen_for(neighbour: SocketAddr) -> Result<TcpListener> {
+    let route = UdpSocket::bind("0.0.0.0:0").await?;
+    route.connect(neighbour).await?;
+    Ok(TcpListener::bind((route.local_addr()?.ip(), 0)).await?)
+}
+
 /// Starts a meter that the machine of `neighbour` can reach, and gives the job that sends to it.
 pub async fn sender(
     name: String,
@@ -37,9 +44,7 @@ pub async fn sender(
     neighbour: SocketAddr,
     journal: Journal,
 ) -> Result<Value> {
-    let route = UdpSocket::bind("0.0.0.0:0").await?;
-    route.connect(neighbour).await?;
-    let listener = TcpListener::bind((route.local_addr()?.ip(), 0)).await?;
+    let listener = listen_for(neighbour).await?;
     let sink = listener.local_addr()?;
     let command =
         format!("tailbound lab batch --kind network --rate {SENDS_PER_SECOND} --sink {sink}");

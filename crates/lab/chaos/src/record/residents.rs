@@ -10,11 +10,11 @@ use tokio::net::lookup_host;
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    Api, Options, paced,
+    Api, Options, paced, routed,
     store::{DEPOT, Store},
 };
 use crate::{
-    history::{Entry, Request, Stage},
+    history::{Entry, Stage, Workload},
     sleep,
 };
 
@@ -94,6 +94,8 @@ impl Residents {
             listed_job: format!("{run}-listed"),
             depot: depots.first().map(name),
             store: format!("{run}-store"),
+            workload: Workload::Full,
+            routed_job: format!("{run}-routed"),
         };
         let counter = json!({
             "name": format!("{run}-counter"), "replicas": stage.counted_hosts.len(),
@@ -125,6 +127,7 @@ impl Residents {
         }
         residents.start(api, counter).await?;
         residents.start(api, lossy).await?;
+        residents.start_calls(api).await?;
         residents.shared = json!({
             "name": residents.stage.shared_job, "command": ["sleep", "100000"], "replicas": 2,
             "class": "reserved", "replace": "start-first", "cpu": 0.001, "memory": "16MiB",
@@ -137,16 +140,20 @@ impl Residents {
             "require": { "host": residents.contested.first() },
         });
         residents.start(api, residents.turning.clone()).await?;
-        let listed = json!({
-            "name": residents.stage.listed_job, "command": ["sleep", "100000"],
-            "replicas": hosts.len() + depots.len(), "spread": "host",
-            "class": "reserved", "cpu": 0.001, "memory": "16MiB",
-        });
+        let listed = listed_job(&residents.stage.listed_job, hosts.len() + depots.len());
         residents.start(api, listed).await?;
         if let Some(spec) = residents.store.as_ref().map(|store| store.spec.clone()) {
             residents.start(api, spec).await?;
         }
         Ok(residents)
+    }
+
+    async fn start_calls(&mut self, api: &Api) -> Result<()> {
+        let (replicas, neighbour) = (self.stage.counted_hosts.len(), self.breached[0][0].address);
+        let mut spec =
+            routed::job(&self.stage.routed_job, replicas, neighbour, api.journal.clone()).await?;
+        spec["require"] = json!({ STEADY_CLOCK.0: STEADY_CLOCK.1 });
+        self.start(api, spec).await.map(drop)
     }
 
     /// Starts one host's service. Every other host also gets one with no spans, and batch work.
@@ -215,20 +222,21 @@ impl Residents {
         Ok(Service { job, host: host.clone(), address })
     }
 
-    /// Waits until all of a new job's tasks are ready, and gives the first.
     async fn start(&mut self, api: &Api, spec: Value) -> Result<Value> {
-        let name = name(&spec);
-        let request = Request::submit(spec);
-        let outcome = api.in_time(&name, api.settle(&request)).await?;
-        ensure!(outcome.success().is_some(), "{name} was not admitted: {outcome:?}");
-        let ready = |job: &Value| (job["ready"] == job["wanted"]).then(|| job["tasks"][0].clone());
-        let task = api.poll(&format!("{name} to be ready"), None, &request.path, ready).await;
-        self.jobs.push(name);
-        task
+        self.jobs.push(name(&spec));
+        api.start_job(spec).await
     }
 }
 
-fn name(of: &Value) -> String {
+/// A job that does nothing, with a replica on each of so many hosts.
+pub fn listed_job(name: &str, hosts: usize) -> Value {
+    json!({
+        "name": name, "command": ["sleep", "100000"], "replicas": hosts, "spread": "host",
+        "class": "reserved", "cpu": 0.001, "memory": "16MiB",
+    })
+}
+
+pub fn name(of: &Value) -> String {
     of["name"].as_str().unwrap_or_default().to_owned()
 }
 

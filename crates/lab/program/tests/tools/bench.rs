@@ -1,6 +1,6 @@
 //! The harvest benchmark from end to end, with the real `ip`, `tc` and `nft`. It needs root.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, process::Command};
 
 use crate::PROGRAM;
 
@@ -35,5 +35,7 @@ fn a_run_judges_tailbound_and_a_rival_and_leaves_no_link() {
     assert_eq!(printed.matches("- easy holds").count(), 2, "{printed}");
     assert_eq!(printed.matches("- slow BROKEN").count(), 2, "{printed}");
     assert_eq!(lab("lab bench score --detail"), printed);
-    assert!(!Path::new(&format!("/sys/class/net/tb-bench{lane}")).exists());
+    // Unlike /sys/class/net, this lists the links of the test's own network namespace.
+    let links = fs::read_to_string("/proc/self/net/dev").unwrap();
+    assert!(!links.contains(&format!("tb-bench{lane}:")), "{links}");
 }

@@ -2,6 +2,9 @@
 
 mod bench;
 mod chaos;
+mod local_cell;
+mod recovery;
+mod scale;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tailbound-lab");
 

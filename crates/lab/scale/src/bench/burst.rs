@@ -1,11 +1,14 @@
 //! `lab scale burst`.
 
-use std::time::{Duration, Instant};
+use std::{
+    num::NonZeroUsize,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
 use serde_json::json;
-use tailbound_model::Millicores;
+use tailbound_model::{JobKey, Millicores};
 
 use super::{
     Findings,
@@ -34,19 +37,32 @@ pub struct Args {
     /// Batch tasks in the burst, in jobs of about 70 on average
     #[arg(long, default_value_t = 200_000)]
     tasks: u32,
+    /// Teams among which the jobs are dealt [default: all are of the default team]
+    #[arg(long)]
+    teams: Option<NonZeroUsize>,
 }
 
 pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     let cluster = args.fleet.start().await?;
     let (writer, client) = (Writer::new(cluster.target(), findings)?, cluster.client());
-    let service_tasks = args.service_tasks.unwrap_or(args.fleet.hosts as u32 * 15);
-    let services = Services::start(&writer, service_tasks, args.fleet.random(1), findings).await?;
+    // Before the services, so that these are equally old at the burst however many teams there are.
+    for number in 0..args.teams.map_or(0, NonZeroUsize::get) {
+        client.set_team(&format!("team-{number}"), Default::default()).await?;
+    }
+    let service_tasks = args.service_tasks.unwrap_or(args.fleet.size.hosts as u32 * 15);
+    let services = Services::start(&writer, service_tasks, &args.fleet.size, findings).await?;
 
-    let (mut random, mut left, mut jobs) = (args.fleet.random(2), args.tasks, Vec::new());
+    let (mut random, mut left, mut jobs) = (args.fleet.size.random(2), args.tasks, Vec::new());
     while left > 0 {
         let tasks = mix::array_size(&mut random).min(left);
         jobs.push(mix::batch(format!("batch-{}", jobs.len()), tasks, 1e6, TASK_CPU));
         left -= tasks;
+    }
+    if let Some(teams) = args.teams {
+        for (number, job) in jobs.iter_mut().enumerate() {
+            let team = format!("team-{}", number % teams);
+            job.name = JobKey::new(&team.parse()?, &job.name.name().parse()?);
+        }
     }
     let (mut meter, wanted) = (Meter::default(), u64::from(service_tasks + args.tasks));
     meter.read(cluster.nodes());

@@ -43,7 +43,9 @@ impl Servers {
         timing: &'static str,
         findings: &Findings,
     ) -> Option<Vec<Host>> {
-        let hosts = self.leader().await?.hosts().await.ok()?.hosts;
+        // Parsing a large fleet here would hold up the requests that this thread times.
+        let leader = self.leader().await?.clone();
+        let hosts = tokio::spawn(async move { leader.hosts().await }).await.ok()?.ok()?.hosts;
         for host in &hosts {
             findings.time(timing, Duration::from_millis(host.measurement_age_ms.unwrap_or(NEVER)));
             if host.committed.cpu > host.budget.cpu || host.committed.memory > host.budget.memory {

@@ -1,14 +1,16 @@
 //! The uneven mix of jobs that a large fleet sees.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use rand::{Rng, RngExt, seq::IndexedRandom};
+use tailbound_hollow::subscriptions::TIMED_JOB;
 use tailbound_model::{
     Class, JobSpec, Memory, Millicores, Promise, Quantile, Shape, Target, Template,
 };
 
 /// A fleet of 4,000 hosts runs 60,000 tasks in 900 services.
 const SERVICES_PER_TASK: f64 = 900.0 / 60_000.0;
+const MOST_SERVICES: u32 = 10_000;
 const LARGEST_ARRAY: f64 = 5000.0;
 
 fn spec(name: String, shape: Shape, cpu: Millicores, template: Template) -> JobSpec {
@@ -19,7 +21,8 @@ fn spec(name: String, shape: Shape, cpu: Millicores, template: Template) -> JobS
 /// Replica counts that add up to `tasks`, falling by a power law from about 4,000 of every 60,000
 /// to one.
 pub(super) fn service_sizes(tasks: u32) -> Vec<u32> {
-    let services = ((f64::from(tasks) * SERVICES_PER_TASK).round() as u32).max(1).min(tasks);
+    let services =
+        ((f64::from(tasks) * SERVICES_PER_TASK).round() as u32).clamp(1, MOST_SERVICES).min(tasks);
     let weight = |rank: u32| (f64::from(rank) * 900.0 / f64::from(services) + 17.0).powf(-2.1);
     let total: f64 = (0..services).map(weight).sum();
     let spare = f64::from(tasks - services);
@@ -51,6 +54,21 @@ pub(super) fn hollow_service(rank: usize, replicas: u32, random: &mut impl Rng) 
     let p99 = Duration::from_millis(random.random_range(5..200));
     let load = (replicas, random.random_range(100..1300));
     service(format!("service-{rank}"), load, size, p99, vec!["serve".into()])
+}
+
+/// Has each service call `per_task` others on average. Large
+/// services are called more often. The largest also calls the timed job.
+pub(super) fn add_calls(specs: &mut [JobSpec], per_task: f64, random: &mut impl Rng) {
+    let count = specs.len() as f64;
+    for (rank, spec) in specs.iter_mut().enumerate().filter(|_| per_task > 0.0) {
+        let calls = (per_task + random.random::<f64>()) as usize;
+        let callees = (0..calls).map(|_| (random.random::<f64>().powf(1.5) * count) as usize);
+        let names =
+            callees.filter(|callee| *callee != rank).map(|callee| format!("service-{callee}"));
+        let names = BTreeSet::from_iter(names.chain((rank == 0).then(|| TIMED_JOB.into())));
+        let parse = |name: String| name.parse().expect("the benchmarks' names are valid");
+        Arc::make_mut(&mut spec.template).calling.calls = names.into_iter().map(parse).collect();
+    }
 }
 
 /// Half of all arrays are one task. The rest have a heavy tail, so most tasks are in large arrays.

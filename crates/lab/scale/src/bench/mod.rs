@@ -4,12 +4,15 @@
 mod api;
 mod burst;
 mod cpus;
+mod endpoints;
 mod faults;
 mod findings;
 mod fleet;
 mod growth;
 mod hosts;
+mod load;
 mod mix;
+mod overload;
 mod services;
 mod soak;
 mod spans;
@@ -28,6 +31,10 @@ use self::findings::Findings;
 pub enum Command {
     /// Keeps hollow hosts full of services, with batch churn, deploy storms and faults.
     Soak(soak::Args),
+    /// Swamps a full cell, and checks that it becomes whole again with no task stopped.
+    Overload(overload::Args),
+    /// Loads and checks the cell of hollow hosts in TAILBOUND_ADDR, while you make its faults.
+    Load(load::Args),
     /// Times a burst of batch tasks until hollow hosts have confirmed them all.
     Burst(burst::Args),
     /// Times admissions, failovers, every API route and every client command on a full fleet.
@@ -41,6 +48,8 @@ pub(crate) async fn run(command: Command) -> Result<ExitCode> {
     let benchmark = async {
         match command {
             Command::Soak(args) => soak::run(args, &findings).await,
+            Command::Overload(args) => overload::run(args, &findings).await,
+            Command::Load(args) => load::run(args, &findings).await,
             Command::Burst(args) => burst::run(args, &findings).await,
             Command::Api(args) => api::run(args, &findings).await,
             Command::Spans(args) => spans::run(args, &findings).await,

@@ -2,12 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use tailbound_client::{
     Client,
@@ -20,6 +21,7 @@ use tailbound_transport::clock;
 use super::{
     Findings,
     findings::round,
+    fleet::Size,
     mix,
     writer::{Writer, wait_for},
 };
@@ -31,19 +33,25 @@ const PATIENCE: Duration = Duration::from_secs(180);
 const STORM_SHARE: f64 = 0.03;
 /// One check reads this many windows.
 const SECONDS_CHECKED: u64 = 30;
+const LARGEST_CHECKED: usize = 20;
 
-/// A service that nothing touches, so that its tasks and its requests are known.
-struct Steady {
+/// With the tasks that it was first given.
+struct Service {
     spec: JobSpec,
     tasks: BTreeSet<TaskId>,
 }
 
 pub(super) struct Services {
-    steady: Vec<Steady>,
-    changing: Vec<JobSpec>,
+    /// Nothing touches these, so their tasks and their requests are known. The largest is first.
+    steady: Vec<Service>,
+    changing: Vec<Service>,
     /// The first second in which every task ran throughout.
     since: u64,
+    sent: parking_lot::Mutex<BTreeMap<String, Sent>>,
 }
+
+/// A service's traffic, and its sum over all tasks in each second of the period.
+type Sent = Arc<(Traffic, Vec<Summary>)>;
 
 /// Submits a service until it is admitted. Hosts that were given work a moment ago refuse more.
 async fn admit(writer: &Writer<'_>, spec: &JobSpec) -> Result<BTreeMap<TaskId, HostName>> {
@@ -73,20 +81,22 @@ impl Services {
     pub async fn start(
         writer: &Writer<'_>,
         tasks: u32,
-        mut random: impl Rng,
+        fleet: &Size,
         findings: &Findings,
     ) -> Result<Self> {
+        let mut random = fleet.random(1);
         let sizes = mix::service_sizes(tasks).into_iter().enumerate();
-        let specs: Vec<_> =
+        let mut specs: Vec<_> =
             sizes.map(|(rank, size)| mix::hollow_service(rank, size, &mut random)).collect();
+        let per_task = f64::from(fleet.calls) * fleet.hosts as f64 / f64::from(tasks);
+        mix::add_calls(&mut specs, per_task.min(fleet.calls.into()), &mut random);
         let placed = admit_all(writer, &specs, findings).await?;
         let since = clock::wall().0 / 1000 + 2;
-        let mut services = Self { steady: Vec::new(), changing: Vec::new(), since };
+        let mut services =
+            Self { steady: Vec::new(), changing: Vec::new(), since, sent: Default::default() };
         for (rank, (spec, tasks)) in specs.into_iter().zip(placed).enumerate() {
-            match rank % 2 {
-                0 => services.steady.push(Steady { spec, tasks: tasks.into_keys().collect() }),
-                _ => services.changing.push(spec),
-            }
+            let kind = if rank % 2 == 0 { &mut services.steady } else { &mut services.changing };
+            kind.push(Service { spec, tasks: tasks.into_keys().collect() });
         }
         Ok(services)
     }
@@ -94,7 +104,8 @@ impl Services {
     /// Deploys a new version of many services at once. One in five is stopped first.
     pub async fn storm(&self, writer: &Writer<'_>, random: &mut impl Rng, findings: &Findings) {
         let count = ((self.steady.len() + self.changing.len()) as f64 * STORM_SHARE).ceil();
-        let chosen: Vec<_> = self.changing.sample(random, count as usize).cloned().collect();
+        let chosen: Vec<_> =
+            self.changing.sample(random, count as usize).map(|it| it.spec.clone()).collect();
         let changes = chosen.into_iter().map(|mut spec| {
             let build = random.random::<u32>().to_string();
             Arc::make_mut(&mut spec.template).env.insert("BUILD".into(), build);
@@ -122,23 +133,66 @@ impl Services {
     ) -> Option<u64> {
         let spec = &self.steady.choose(&mut rand::rng())?.spec;
         let to = clock::wall().0 / 1000 - age;
-        let seconds = self.since.max(to - SECONDS_CHECKED)..to;
+        self.check_windows(spec, server, &(to - SECONDS_CHECKED..to), findings).await
+    }
+
+    /// `Some` if the `seconds` are exact for the largest services, which between them are on most hosts.
+    pub async fn all_exact(
+        &self,
+        server: &Client,
+        seconds: &Range<u64>,
+        findings: &Findings,
+    ) -> Option<()> {
+        for Service { spec, .. } in self.steady.iter().take(LARGEST_CHECKED) {
+            self.check_windows(spec, server, seconds, findings)
+                .await
+                .filter(|short| *short == 0)?;
+        }
+        Some(())
+    }
+
+    /// It is worked out on another thread, since this one times requests.
+    async fn sent_by(&self, spec: &JobSpec) -> Option<Sent> {
+        if let Some(known) = self.sent.lock().get(spec.name.as_str()) {
+            return Some(known.clone());
+        }
+        let (promise, count) = (spec.template.promise.clone()?, spec.shape.count());
+        let add_up = move || {
+            let traffic = Traffic::new(&promise, count);
+            let sum = |second| (0..count).map(|task| traffic.window(task, second)).collect();
+            let sums = (0..Traffic::PERIOD).map(sum).collect();
+            Arc::new((traffic, sums))
+        };
+        let sent: Sent = tokio::task::spawn_blocking(add_up).await.ok()?;
+        self.sent.lock().insert(spec.name.to_string(), sent.clone());
+        Some(sent)
+    }
+
+    async fn check_windows(
+        &self,
+        spec: &JobSpec,
+        server: &Client,
+        seconds: &Range<u64>,
+        findings: &Findings,
+    ) -> Option<u64> {
+        let seconds = self.since.max(seconds.start)..seconds.end;
         let (from, to) =
             (Some(seconds.start as f64), Some(seconds.end.max(seconds.start + 1) as f64));
         let query = LatencyQuery { from, to, step: Some(1), ..Default::default() };
-        let windows = server.latency(spec.name.as_str(), query).await.ok()?;
-        let traffic = Traffic::new(spec.template.promise.as_ref()?, spec.shape.count());
-        let (mut short, mut replaced) = (0, None);
+        let windows = server.latency(spec.name.as_str(), query).await;
+        let windows =
+            windows.inspect_err(|error| tracing::debug!("{}: {error}", spec.name)).ok()?;
+        let known = self.sent_by(spec).await?;
+        let ((traffic, sums), mut short, mut replaced) = (&*known, 0, None);
         for second in seconds {
-            let sent: Summary =
-                (0..spec.shape.count()).map(|task| traffic.window(task, second)).collect();
+            let sent = &sums[(second % Traffic::PERIOD) as usize];
             match windows.iter().find(|window| window.start == second) {
-                Some(window) if window.coverage == 1.0 && matches(window, &sent) => {
+                Some(window) if window.coverage == 1.0 && matches(window, sent) => {
                     findings.count("windows_exact", 1)
                 }
                 Some(window)
                     if window.coverage >= 1.0
-                        || (window.count >= sent.count() && !matches(window, &sent)) =>
+                        || (window.count >= sent.count() && !matches(window, sent)) =>
                 {
                     if replaced.is_none() {
                         replaced = Some(replaced_indexes(server, spec).await.unwrap_or_default());
@@ -155,23 +209,44 @@ impl Services {
                         format_args!("{}: {expected} sent, {window:?}", spec.name),
                     );
                 }
-                _ => short += 1,
+                window => {
+                    if short == 0 {
+                        tracing::debug!("{} is short from second {second}: {window:?}", spec.name);
+                    }
+                    short += 1;
+                }
             }
         }
         findings.count("windows_short_and_marked", short);
         Some(short)
     }
 
+    /// With no deploy, every first task must still run, whatever was started beside it.
+    pub async fn check_none_stopped(&self, client: &Client, findings: &Findings) -> Result<()> {
+        let check = async |Service { spec, tasks }: &Service| {
+            let job = client.job(spec.name.as_str()).await?;
+            let (first, added): (Vec<_>, Vec<_>) =
+                job.tasks.iter().partition(|it| tasks.contains(&it.id));
+            findings.count("replicas_added", added.len() as u64);
+            if first.iter().filter(|task| task.state == TaskState::Running).count() < tasks.len() {
+                findings.wrong("healthy_task_stopped", &spec.name);
+            }
+            anyhow::Ok(())
+        };
+        let all = stream::iter(self.steady.iter().chain(&self.changing));
+        all.map(Ok).try_for_each_concurrent(ADMITTED_AT_ONCE, check).await
+    }
+
     /// Every service must still be there in full, and the untouched ones with their first tasks.
     pub async fn check_tasks(&self, client: &Client, findings: &Findings) -> Result<()> {
-        for Steady { spec, tasks } in &self.steady {
+        for Service { spec, tasks } in &self.steady {
             let job = client.job(spec.name.as_str()).await?;
             let running = job.tasks.iter().filter(|task| task.state == TaskState::Running);
             if running.map(|task| task.id).collect::<BTreeSet<_>>() != *tasks {
                 findings.wrong("tasks_replaced", &spec.name);
             }
         }
-        for spec in &self.changing {
+        for Service { spec, .. } in &self.changing {
             let job = client.job_head(spec.name.as_str(), 1).await?.summary;
             if job.ready < spec.shape.count() {
                 findings.wrong("replicas_missing", format_args!("{job:?}"));

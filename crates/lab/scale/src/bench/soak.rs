@@ -17,7 +17,7 @@ use tailbound_transport::https;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
-    Findings,
+    Findings, endpoints,
     faults::{self, Fault},
     findings::round,
     fleet::FleetArgs,
@@ -82,44 +82,30 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         (cluster.client().clone(), RefCell::new(cluster), Cell::new(None));
     let usual = if length >= growth::SHORTEST_JUDGED { MOST_RECORDS } else { 0 };
     leave_records(&writer, args.ended_jobs.unwrap_or(usual), findings).await?;
-    let tasks = args.service_tasks.unwrap_or(fleet.hosts as u32 * 15);
-    let services = Services::start(&writer, tasks, fleet.random(1), findings).await?;
+    let tasks = args.service_tasks.unwrap_or(fleet.size.hosts as u32 * 15);
+    endpoints::start(&writer, findings).await?;
+    let services = Services::start(&writer, tasks, &fleet.size, findings).await?;
 
-    let (began, rate) = (Instant::now(), args.batch_rate.unwrap_or(fleet.hosts as f64 / 2.0));
-    let storms = async {
-        let mut random = fleet.random(2);
-        for storm in
-            (0..).map(|n| STORM_INTERVAL * n + STORM_INTERVAL / 4).take_while(|at| *at < length)
-        {
-            sleep_until(began + storm).await;
-            services.storm(&writer, &mut random, findings).await;
-        }
-    };
+    let (began, rate) = (Instant::now(), args.batch_rate.unwrap_or(fleet.size.hosts as f64 / 2.0));
+    let storms = storms(&services, &writer, length, fleet.size.random(2), findings);
     let faults = async {
         if args.no_faults { Ok(()) } else { faults::inject(&cluster, length, &fault).await }
     };
     let churn = async {
-        churn(&writer, rate, length, fleet.random(3), findings).await;
+        churn(&writer, rate, length, fleet.size.random(3), findings).await;
         sleep_until(began + length).await;
         let exits = client.cluster().await?.tasks.succeeded;
         findings.figure("exits_per_s", round(exits as f64 / began.elapsed().as_secs_f64()));
         anyhow::Ok(())
     };
-    let windows = async {
-        loop {
-            sleep(Duration::from_millis(250)).await;
-            if let Some(server) = servers.0.choose(&mut rand::rng()) {
-                services.check_latency(server, WINDOW_AGE, findings).await;
-            }
-        }
-    };
-    let mut growth = Growth::default();
+    let (mut growth, mut asked) = (Growth::default(), BTreeMap::new());
+    let changes = async { asked = endpoints::change(&writer, length).await };
     tokio::select! {
-        (churned, (), faulted) = async { tokio::join!(churn, storms, faults) } => churned.and(faulted)?,
+        (churned, (), (), faulted) = async { tokio::join!(churn, storms, changes, faults) } => churned.and(faulted)?,
         () = report(&cluster, &client, Duration::from_secs(args.every), findings) => {}
         failed = watch_growth(&cluster, &client, &mut growth) => failed?,
         () = watch_ages(&servers, &fault, findings) => {}
-        () = windows => {}
+        () = sample_windows(&services, &servers, findings) => {}
     }
 
     growth.judge(args.history_size, findings);
@@ -130,14 +116,47 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
             findings.wrong("windows_short_at_the_end", server.server());
         }
     }
+    if fleet.size.calls > 0 && tasks > 0 {
+        endpoints::judge(&cluster.borrow(), &asked, findings);
+    }
     for (node, status) in cluster.borrow_mut().reap() {
         findings.wrong("node_died", format_args!("{}: {status}", node.name));
     }
     Ok(())
 }
 
+/// Redeploys some of the services at intervals, for `length`.
+pub(super) async fn storms(
+    services: &Services,
+    writer: &Writer<'_>,
+    length: Duration,
+    mut random: impl Rng,
+    findings: &Findings,
+) {
+    let began = Instant::now();
+    let times = (0..).map(|n| STORM_INTERVAL * n + STORM_INTERVAL / 4);
+    for at in times.take_while(|at| *at < length) {
+        sleep_until(began + at).await;
+        services.storm(writer, &mut random, findings).await;
+    }
+}
+
+/// Keeps checking the recent windows of any service at any server.
+pub(super) async fn sample_windows(services: &Services, servers: &Servers, findings: &Findings) {
+    loop {
+        sleep(Duration::from_millis(250)).await;
+        if let Some(server) = servers.0.choose(&mut rand::rng()) {
+            services.check_latency(server, WINDOW_AGE, findings).await;
+        }
+    }
+}
+
 /// Brings the servers to the state of an old cluster, in which each new record and key pushes out another.
-async fn leave_records(writer: &Writer<'_>, jobs: u64, findings: &Findings) -> Result<()> {
+pub(super) async fn leave_records(
+    writer: &Writer<'_>,
+    jobs: u64,
+    findings: &Findings,
+) -> Result<()> {
     let began = Instant::now();
     let end = async |number| {
         let (client, spec) = (writer.client(), mix::never_run(format!("ended-{number}")));
@@ -160,7 +179,7 @@ pub(super) async fn churn(
     mut random: impl Rng,
     findings: &Findings,
 ) {
-    let (began, mut submitted) = (Instant::now(), 0.0);
+    let (began, mut submitted, series) = (Instant::now(), 0.0, findings.counted("writes"));
     let jobs = (0u64..).map_while(|number| {
         let due = Duration::try_from_secs_f64(submitted / rate).ok().filter(|due| *due < length)?;
         let (tasks, stopped) =
@@ -168,7 +187,11 @@ pub(super) async fn churn(
         let seconds = if stopped { 1e6 } else { 20f64.powf(random.random()) };
         let cpu = Millicores(250 << random.random_range(0..3));
         submitted += if stopped { 0.0 } else { f64::from(tasks) };
-        Some((began + due, mix::batch(format!("batch-{number}"), tasks, seconds, cpu), stopped))
+        Some((
+            began + due,
+            mix::batch(format!("batch-{series}-{number}"), tasks, seconds, cpu),
+            stopped,
+        ))
     });
     let on_time = stream::iter(jobs).then(async |(due, spec, stopped)| {
         sleep_until(due).await;
@@ -186,7 +209,7 @@ pub(super) async fn churn(
 }
 
 /// Every acknowledged batch task must succeed, and be counted once.
-async fn check_batch(client: &Client, findings: &Findings) {
+pub(super) async fn check_batch(client: &Client, findings: &Findings) {
     let (wanted, mut counts) = (findings.counted("batch_tasks"), TaskCounts::default());
     let done = async || {
         counts = client.cluster().await.ok()?.tasks;
@@ -232,7 +255,7 @@ async fn watch_growth(
     }
 }
 
-/// The hosts that a relay has carried in the last minute, unless it is down.
+/// The hosts that a relay carries, unless it is down.
 async fn hosts_of(relay: &Node, http: &reqwest::Client) -> Option<u64> {
     let metrics = http.get(relay.metrics.as_ref()?).send().await.ok()?.text().await.ok()?;
     metrics.lines().find_map(|line| line.strip_prefix("tailbound_relay_hosts ")?.parse().ok())

@@ -12,6 +12,7 @@ use super::{
     Machine,
     guard::{At, Guard},
     host_name,
+    volumes::{self, Volumes},
 };
 use crate::{
     network::{Io, Node, Packet, millis},
@@ -21,15 +22,19 @@ use crate::{
 const DRAIN_DELAY: Duration = millis(500);
 
 pub struct Agent {
+    incarnation: Incarnation,
     feed: HostFeed,
     lifecycle: Lifecycle,
     guard: Guard,
+    volumes: Volumes,
     relay: usize,
     attachment: Attachment,
     attached: Mono,
     settled: Option<Version>,
     /// The servers have refused or dismissed this start, since its host was forgotten.
     pub fenced: bool,
+    /// The launches that wait for their release. Here they end with the agent, as they do with a real keeper.
+    held: std::collections::BTreeSet<TaskId>,
 }
 
 impl Agent {
@@ -45,17 +50,24 @@ impl Agent {
             threads_per_core: None,
             missing_controls: Vec::new(),
             virtio: false,
+            version: tailbound_model::cluster_version::LATEST,
+            router_port: 0,
+            alive: None,
         };
-        let feed = HostFeed::new(hello.clone(), machine.clock.own_time(io.now));
+        let mut feed = HostFeed::new(hello.clone(), machine.clock.own_time(io.now));
+        feed.set_relays(RELAYS);
         let mut agent = Self {
+            incarnation: hello.incarnation,
             guard: Guard::new(now, hello, &feed, !machine.processes.is_empty()),
             feed,
             lifecycle: Lifecycle::new(machine.capacity.memory, DRAIN_DELAY),
+            volumes: Volumes::default(),
             relay: io.random.random_range(0..RELAYS),
             attachment: Attachment::new(HOST_PATIENCE),
             attached: Mono(0),
             settled: None,
             fenced: false,
+            held: Default::default(),
         };
         for process in machine.processes.values_mut() {
             // Exports to an agent that is down fail.
@@ -90,8 +102,8 @@ impl Agent {
         if from != Node::Relay(self.relay) {
             return;
         }
-        if let Down::Pulse(beacons) = &down {
-            self.attachment.handle_pulse(now, beacons);
+        if let Down::Pulse(_) = &down {
+            self.attachment.handle_down(now, &down);
         }
         match self.feed.handle_down(now, machine.clock.own_time(io.now), down) {
             Some(HostEvent::Assignment(assignment)) => {
@@ -100,6 +112,7 @@ impl Agent {
                 let revoked = ledger.access().revocation(&name);
                 self.fenced = ledger.host_named(name.as_str()).is_none()
                     && revoked.is_some_and(|revoked| revoked.at < assignment.version);
+                self.volumes.handle_assignment(io, machine, &assignment);
                 self.lifecycle.handle_assignment(Arc::unwrap_or_clone(assignment));
                 self.supervise(io, machine);
             }
@@ -148,11 +161,19 @@ impl Agent {
         for (id, action) in self.lifecycle.advance(now, &At(&self.guard, now)) {
             self.act(io, machine, id, action);
         }
+        for notice in self.volumes.tend(io, machine, &self.lifecycle) {
+            self.feed.push_notice(notice);
+        }
+        let live = machine.processes.iter().filter(|(_, process)| process.exit.is_none());
+        io.oracle.lives.extend(live.map(|(id, _)| (self.incarnation, *id)));
+        self.feed.handle_alive(self.lifecycle.alive());
+        self.lifecycle.take_strays().into_iter().for_each(|strays| self.feed.push_strays(strays));
         if let Some(version) =
             self.lifecycle.settled().filter(|&version| Some(version) > self.settled)
         {
             self.settled = Some(version);
             self.guard.reporter.applied(now, version);
+            self.guard.controller.order_freeze(now, self.lifecycle.freezes_batch());
         }
     }
 
@@ -165,8 +186,23 @@ impl Agent {
                 }
                 machine.memos.insert(id, *memo);
             }
-            Action::Launch { attempt } => {
+            Action::Launch { attempt } if self.lifecycle.lacks_room(id) => {
+                io.oracle.tally.count("launches held");
+                self.held.insert(id);
+                self.lifecycle.handle_held(now, id, attempt);
+            }
+            Action::Kill { attempt, .. } if self.held.remove(&id) => {
+                self.lifecycle.handle_exit(now, id, attempt, Exit::Unseen);
+            }
+            Action::Launch { attempt } | Action::Release { attempt } => {
+                self.held.remove(&id);
                 let assignment = machine.memos[&id].assignment.clone();
+                if let Some((disk, volume)) = machine.disk.as_mut().zip(assignment.volume.as_ref())
+                    && let Err(reason) = volumes::open(disk, volume)
+                {
+                    io.oracle.tally.count("volumes: launches refused");
+                    return self.lifecycle.handle_exit(now, id, attempt, Exit::NotStarted(reason));
+                }
                 if !assignment.template.class.is_committed()
                     && self.guard.controller.throttle() == Throttle::Floor
                 {

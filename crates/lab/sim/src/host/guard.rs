@@ -7,7 +7,7 @@ use tailbound_coverage::{Basis, Flow, Reporter, Sender};
 use tailbound_feed::HostFeed;
 use tailbound_lifecycle::Conditions;
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
-use tailbound_requests::{Clocks, Join, Role, Span};
+use tailbound_requests::{Clocks, Meter, Role, Span, Status};
 use tailbound_wire::{Digest, Hello, Throttle};
 
 use super::machine::{Machine, Process};
@@ -21,7 +21,7 @@ const BUSY: f64 = 0.05;
 pub struct Guard {
     pub controller: Controller,
     hello: Hello,
-    joins: BTreeMap<TaskId, (JobId, Join)>,
+    meters: BTreeMap<TaskId, (JobId, Meter)>,
     pub reporter: Reporter,
     /// Core-ticks of committed and of best-effort work since the last digest, and when that was.
     used: ([f64; 2], Mono),
@@ -68,8 +68,8 @@ impl Guard {
         Self {
             controller: Controller::new(now, adopting),
             hello,
-            joins: BTreeMap::new(),
-            reporter: Reporter::new(now, feed.time().second(now)),
+            meters: BTreeMap::new(),
+            reporter: Reporter::new(now, feed.time()),
             used: ([0.0; 2], now),
             digests: 0,
             last_tick: now,
@@ -81,7 +81,7 @@ impl Guard {
         let template = &process.assignment.template;
         if let Some(promise) = &template.promise {
             let (targets, warmup) = (promise.targets.clone(), template.warmup);
-            self.joins.insert(id, (job, Join::new(now, now, &targets)));
+            self.meters.insert(id, (job, Meter::new(&targets, template.measure)));
             self.reporter.watch(id, started);
             self.controller.add_guaranteed(
                 id,
@@ -98,7 +98,7 @@ impl Guard {
     }
 
     pub fn forget(&mut self, now: Mono, id: TaskId) {
-        self.joins.remove(&id);
+        self.meters.remove(&id);
         self.reporter.forget(id);
         self.controller.remove(now, id);
     }
@@ -129,7 +129,7 @@ impl Guard {
             io.oracle
                 .measured
                 .insert((self.hello.incarnation, self.digests), machine.clock.true_time(measured));
-            feed.push_digest(self.digest(now, measured), measured);
+            feed.push_digest(self.digest(machine, now, measured), measured);
         }
         decision.evictions
     }
@@ -145,13 +145,19 @@ impl Guard {
             let (used, committed) =
                 (std::mem::take(&mut process.used), process.class().is_committed());
             self.used.0[usize::from(!committed)] += used;
-            if let Some((job, join)) = self.joins.get_mut(id) {
+            if let Some((job, meter)) = self.meters.get_mut(id) {
                 let span = |(end, duration): (Duration, Duration)| {
                     let end_unix_nanos = end.as_nanos() as u64;
-                    Span { end_unix_nanos, duration, failed: false, role: Role::Served, path: 0 }
+                    Span {
+                        end_unix_nanos,
+                        duration,
+                        status: Status::Good,
+                        role: Role::Served,
+                        route: Default::default(),
+                    }
                 };
                 let spans: Vec<Span> = process.spans.drain(..).map(span).collect();
-                let records = join.settle(Clocks { now, wall, fleet: fleet_now }, None, &spans);
+                let records = meter.settle(Clocks { now, wall, fleet: fleet_now }, None, &spans);
                 self.reporter.add((*id, *job), &records, used / elapsed >= BUSY);
                 let service = reading.services.entry(*id).or_default();
                 (service.pieces, service.used.cpu) = (records.verdicts, used / elapsed);
@@ -168,32 +174,37 @@ impl Guard {
             task,
             job,
             basis: Basis::Spans,
+            since: 0,
             settled: u64::MAX,
             share: 1.0,
             flow: Flow::Timely,
             queue: SDK_QUEUE,
         };
-        let senders = || self.joins.iter().map(sender).collect();
-        for (second, deltas) in self.reporter.close(feed.time().second(now - GRACE), senders) {
+        let senders = || self.meters.iter().map(sender).collect();
+        for (second, deltas) in self.reporter.close(feed.time(), now - GRACE, senders) {
             feed.push_sketches(now, Some(second), deltas);
         }
     }
 
-    fn digest(&mut self, now: Mono, measured: Mono) -> Digest {
+    fn digest(&mut self, machine: &Machine, now: Mono, measured: Mono) -> Digest {
         let (used, since) = std::mem::replace(&mut self.used, ([0.0; 2], now));
         let [committed_cpu, best_effort_cpu] =
             used.map(|used| Millicores::from_cores(used / ticks(now.since(since))));
         Digest {
+            unverified: Vec::new(),
             host: self.hello.host.clone(),
             incarnation: self.hello.incarnation,
             reflects: self.reporter.reflects(measured),
             epoch_age_seconds: 0,
+            number: self.digests as u32,
+            delivery: machine.delivery.filter(|_| machine.living().next().is_some()),
             awaited_report: 0,
             blocked: false,
             unwatched: Default::default(),
             committed_cpu,
             best_effort_cpu,
             other_cpu: Millicores(0),
+            router_cpu: Millicores(0),
             memory_used: Memory(0),
             reserved_disk: 0,
             reserved: Vec::new(),

@@ -2,6 +2,7 @@
 //!
 //! A task's command names its behaviour. `serve` answers requests, and `fragile` does too, but
 //! slowly beside a `hog` that is let run. `work N` and `hog N` finish after N ticks of CPU time.
+//! `queue` has workers that wait, and serves the requests that it is sent. `queue slow` serves them late.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,7 +13,7 @@ use rand::RngExt;
 use tailbound_controller::{Limits, TICK};
 use tailbound_lifecycle::{Exit, Memo};
 use tailbound_model::{Class, JobId, Memory, Millicores, Resources, TaskId};
-use tailbound_wire::TaskAssignment;
+use tailbound_wire::{Delivery, TaskAssignment};
 
 use crate::{
     network::{Clock, Io, Time, millis},
@@ -26,6 +27,7 @@ const REQUESTS_PER_TICK: usize = 5;
 /// An SDK queues this many ticks' spans for an agent that is not taking them.
 const QUEUED_TICKS: usize = 100;
 const SERVICE_CORES: f64 = 0.6;
+const WAITING_CORES: f64 = 0.01;
 /// The cores of `hog` that `fragile` cannot bear.
 const HARMFUL_CORES: f64 = 0.6;
 
@@ -40,6 +42,8 @@ pub struct Process {
     pub used: f64,
     /// The end, on the wall clock, and the duration of each request not yet exported.
     pub spans: Vec<(Duration, Duration)>,
+    /// Present if its program is `queue`.
+    pub queue: Option<crate::traffic::Queue>,
     work_left: f64,
 }
 
@@ -63,10 +67,14 @@ pub struct Machine {
     pub capacity: Resources,
     pub processes: BTreeMap<TaskId, Process>,
     pub memos: BTreeMap<TaskId, Memo>,
+    /// Present in the scenario with volumes.
+    pub disk: Option<super::volumes::Disk>,
     pub limits: BTreeMap<JobId, Limits>,
     pub agent_seen: Time,
     /// Until when a slow dependency delays every service here.
     pub slow_until: Time,
+    /// What its kernel says of its services' packets.
+    pub delivery: Option<Delivery>,
     launched: BTreeSet<TaskId>,
     watch: ThrottleWatch,
 }
@@ -82,9 +90,11 @@ impl Machine {
             },
             processes: BTreeMap::new(),
             memos: BTreeMap::new(),
+            disk: None,
             limits: BTreeMap::new(),
             agent_seen: io.now,
             slow_until: Time::ZERO,
+            delivery: None,
             launched: BTreeSet::new(),
             watch: ThrottleWatch::default(),
         }
@@ -93,15 +103,30 @@ impl Machine {
     /// Loses every process, and the agent's folder too if `wiped`.
     pub fn reboot(&mut self, io: &mut Io, wiped: bool) {
         let memos = if wiped { BTreeMap::new() } else { std::mem::take(&mut self.memos) };
-        *self = Self { memos, capacity: self.capacity, ..Self::new(io, self.index) };
+        *self = Self {
+            memos,
+            disk: self.disk.take(),
+            capacity: self.capacity,
+            ..Self::new(io, self.index)
+        };
     }
 
     pub fn launch(&mut self, io: &mut Io, id: TaskId, attempt: u32, assignment: TaskAssignment) {
-        // No program here crashes, so only a reboot is a reason to start one again.
-        let first = self.launched.insert(id);
+        // No program here crashes, so only a reboot or a restore is a reason to start one again.
+        let first = self.launched.insert(id) || io.oracle.was_restored();
         io.oracle.require(first, || format!("task {id} was restarted needlessly"));
+        if let ["brief", _, most] =
+            Vec::from_iter(assignment.template.command.iter().map(String::as_str))[..]
+        {
+            let own = self
+                .living()
+                .filter(|(_, it)| it.assignment.job == assignment.job && it.stops_at.is_none());
+            let has_room = own.count() < most.parse().expect("it is a number");
+            io.oracle.require(has_room, || format!("task {id} passes its job's `max_running`"));
+        }
         let length = assignment.template.command.get(1).and_then(|ticks| ticks.parse().ok());
         let process = Process {
+            queue: (assignment.template.command[0] == "queue").then(Default::default),
             assignment,
             attempt,
             started: io.now,
@@ -165,7 +190,11 @@ impl Machine {
         let mut breaching = Vec::new();
         for (id, process) in self.processes.iter_mut().filter(|(_, process)| process.exit.is_none())
         {
-            let cores = shares.get(id).copied().unwrap_or(SERVICE_CORES);
+            let cores = shares.get(id).copied().unwrap_or(if process.queue.is_some() {
+                WAITING_CORES
+            } else {
+                SERVICE_CORES
+            });
             process.used += cores;
             process.work_left -= cores;
             if process.class() == Class::Guaranteed
@@ -173,11 +202,14 @@ impl Machine {
             {
                 let slow = io.now < self.slow_until || (crowded && process.program() == "fragile");
                 breaching.extend(slow.then_some(*id));
-                process
-                    .spans
-                    .extend([(ended, millis(if slow { 80 } else { 5 })); REQUESTS_PER_TICK]);
-                *io.oracle.requests.entry(process.assignment.job).or_default() +=
-                    REQUESTS_PER_TICK as u64;
+                let slow = slow
+                    || process.assignment.template.command.last().is_some_and(|it| it == "slow");
+                let (requests, took) = match process.queue.as_mut().map(|queue| queue.serve()) {
+                    Some((served, wait)) => (served, wait + millis(if slow { 400 } else { 40 })),
+                    None => (REQUESTS_PER_TICK, millis(if slow { 80 } else { 5 })),
+                };
+                process.spans.extend(std::iter::repeat_n((ended, took), requests));
+                *io.oracle.requests.entry(process.assignment.job).or_default() += requests as u64;
             }
             if process.stops_at.is_some_and(|at| at <= io.now) {
                 process.exit = Some(Exit::Signal(15));

@@ -3,6 +3,7 @@
 mod agent;
 mod guard;
 mod machine;
+pub mod volumes;
 
 pub use agent::Agent;
 pub use machine::Machine;

@@ -7,9 +7,13 @@
 //! 4. Best-effort work really slows down in time (`throttle`).
 //! 5. No entry made for best-effort work stops or shrinks a committed task, and no host signals one
 //!    that the ledger wants running.
+//!
+//! `volumes` checks what is promised of stored data.
 
+mod endpoints;
 mod tally;
 mod throttle;
+mod volumes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +21,9 @@ use std::{
 };
 
 use tailbound_gate::Ballot;
-use tailbound_ledger::{Change, Entry, Intent, Ledger, Outcome, RequestKey};
+use tailbound_ledger::{
+    Change, Entry, Intent, JobChange, Ledger, Outcome, RequestKey, RolloutChange,
+};
 use tailbound_model::{HostName, Incarnation, JobId, MAX_MEASUREMENT_AGE, TaskId};
 pub use tally::Tally;
 pub use throttle::ThrottleWatch;
@@ -37,6 +43,9 @@ pub struct Oracle {
     pub measured: BTreeMap<(Incarnation, u64), Time>,
     /// The requests that each job has really served.
     pub requests: BTreeMap<JobId, u64>,
+    /// The number of each replica's last write to its volumes.
+    pub written: BTreeMap<u32, u64>,
+    pub lives: endpoints::Lives,
     /// The latest committed state.
     pub ledger: Ledger,
     log: Vec<Rc<Applied>>,
@@ -75,7 +84,8 @@ pub fn commit(io: &mut Io, index: usize, record: &Record) -> Rc<Applied> {
         if let Err(problem) = oracle.ledger.audit() {
             oracle.require(false, || format!("promise 2: after entry {index}, {problem}"));
         }
-        if proposal.for_best_effort {
+        // Hosts' reports share that lane, and tell a restored ledger of tasks that have ended since.
+        if proposal.for_best_effort && !oracle.was_restored() {
             oracle.check_undisturbed(&before);
         }
         oracle.check_aim(&before, proposal, &outcomes);
@@ -109,6 +119,28 @@ impl Oracle {
         if !holds {
             self.violation.get_or_insert_with(problem);
         }
+    }
+
+    /// The state after each entry so far, any of which a backup may hold.
+    pub fn states(&self) -> &[Rc<Applied>] {
+        &self.log
+    }
+
+    /// Begins the history of a restored `ledger`, whose log has `length` entries of this `ballot`.
+    pub fn restore(&mut self, ledger: Ledger, length: usize, ballot: Ballot) {
+        let applied = Applied { ballot, ledger: ledger.clone(), outcomes: Vec::new() };
+        self.log = std::iter::repeat_n(Rc::new(applied), length).collect();
+        self.ledger = ledger;
+        self.writes.clear();
+    }
+
+    pub fn was_restored(&self) -> bool {
+        self.ledger.version().epoch > 0
+    }
+
+    /// Whether a write was sent to this cluster, and not to one that a restore has replaced.
+    pub fn knows(&self, key: RequestKey) -> bool {
+        self.writes.contains_key(&key.id)
     }
 
     pub fn sent(&mut self, attempt: &Attempt) {
@@ -171,8 +203,12 @@ impl Oracle {
             command.key.is_none_or(|key| before.recall(key).is_none() && keys.insert(key.id))
         });
         for change in applied.flat_map(|(command, _)| &command.changes) {
-            let (Change::StopTask { task, .. } | Change::Resize { task, .. }) = change else {
-                continue;
+            let task = match change {
+                Change::Job(JobChange::StopTask { task, .. } | JobChange::Resize { task, .. }) => {
+                    task
+                }
+                Change::Rollout(RolloutChange::Advance { old, .. }) => &old.reference(),
+                _ => continue,
             };
             let owner = |ledger: &Ledger| Some(ledger.job(ledger.task(*task)?.job)?.name().clone());
             if let (Some(meant), Some(hit)) = (owner(&proposal.expected), owner(&self.ledger)) {
@@ -203,7 +239,8 @@ impl Oracle {
         let task =
             self.ledger.host_named(host_name(host).as_str()).and_then(|host| host.tasks.get(&id));
         let wanted = task.is_some_and(|task| task.intent == Intent::Run);
-        self.require(!wanted, || {
+        // The order to stop may have come after the backup.
+        self.require(!wanted || self.was_restored(), || {
             format!("promise 5: host {host} stopped task {id}, which should run")
         });
     }
@@ -219,8 +256,8 @@ impl Oracle {
     ) {
         for change in entry.commands.iter().flat_map(|command| &command.changes) {
             let (host, claimed_ms) = match change {
-                Change::Grant(grant) => (grant.host, grant.measurement_age_ms),
-                Change::Resize { task, cpu, measurement_age_ms, .. }
+                Change::Job(JobChange::Grant(grant)) => (grant.host, grant.measurement_age_ms),
+                Change::Job(JobChange::Resize { task, cpu, measurement_age_ms, .. })
                     if before.task(*task).is_some_and(|task| task.size.cpu < *cpu) =>
                 {
                     (task.host, *measurement_age_ms)

@@ -28,7 +28,7 @@ impl Tally {
             self.count("conflicts caught by the ledger");
         }
         let mut hasher = DefaultHasher::new();
-        (self.fingerprint, postcard::to_stdvec(&(entry, outcomes)).ok()).hash(&mut hasher);
+        (self.fingerprint, tailbound_codec::encode(&(entry, outcomes))).hash(&mut hasher);
         self.fingerprint = hasher.finish();
     }
 

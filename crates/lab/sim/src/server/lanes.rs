@@ -30,12 +30,14 @@ pub struct Lanes {
     pub from_hosts: VecDeque<Request>,
     admission: AdmissionLane<Client>,
     batch: BatchLane,
+    tenure: Tenure,
     reconciler: Reconciler,
     from_clients: VecDeque<Write<Client>>,
     needy: VecDeque<JobId>,
     /// Each lane's entry in flight, and who waits for its first outcomes.
     admitting: Option<(usize, Vec<Write<Client>>)>,
     dispatching: Option<(usize, Vec<Asker>)>,
+    overflowing: Vec<(usize, Vec<Asker>)>,
     tended: Time,
 }
 
@@ -66,6 +68,7 @@ impl Lanes {
         let tenure = Tenure::begin(&view.ledger, now);
         Self {
             ballot,
+            tenure,
             from_hosts: VecDeque::new(),
             admission: AdmissionLane::begin(tenure, io.random.random()),
             batch: BatchLane::begin(tenure, io.random.random(), now),
@@ -74,6 +77,7 @@ impl Lanes {
             needy: VecDeque::new(),
             admitting: None,
             dispatching: None,
+            overflowing: Vec::new(),
             tended: io.now,
         }
     }
@@ -111,6 +115,7 @@ impl Lanes {
                     self.admit(io, raft, view, (confirmed, usize::MAX));
                 }
                 _ if !admission && self.dispatching.is_none() => self.dispatch(io, raft, view),
+                _ if !admission && self.from_hosts.len() > 1 => self.overflow(io, raft, view),
                 _ => {}
             }
         }
@@ -153,12 +158,25 @@ impl Lanes {
         self.dispatching = index.map(|index| (index, waiting));
     }
 
+    /// Commits requests beside the batch lane's entry. One is left for the lane, and so is overtaken.
+    fn overflow(&mut self, io: &mut Io, raft: &mut Raft, view: &mut View) {
+        let Turn { draft, waiting, replies } = BatchLane::plan_overflow(
+            self.tenure,
+            &Instant(view, io.now),
+            from_fn(|| self.from_hosts.remove(1)),
+        );
+        tell(io, view, replies);
+        let index = draft.and_then(|draft| propose(io, raft, view, draft, true));
+        self.overflowing.extend(index.map(|index| (index, waiting)));
+    }
+
     /// Takes the outcomes of the entry at `index`.
     pub fn settle(&mut self, io: &mut Io, view: &mut View, index: usize, outcomes: &[Outcome]) {
         if let Some((_, waiting)) = self.admitting.take_if(|(awaited, _)| *awaited == index) {
             answer(io, self.admission.settle(waiting, outcomes.iter().cloned()));
         }
-        if let Some((_, waiting)) = self.dispatching.take_if(|(awaited, _)| *awaited == index) {
+        let overflowed = self.overflowing.extract_if(.., |it| it.0 == index).next();
+        if let Some((_, waiting)) = self.dispatching.take_if(|it| it.0 == index).or(overflowed) {
             let replies = BatchLane::settle(waiting, outcomes, &view.ledger);
             tell(io, view, replies);
         }

@@ -1,5 +1,6 @@
 //! A server's loop around the real tracker, history and planner.
 
+mod endpoints;
 mod lanes;
 pub mod raft;
 
@@ -12,7 +13,7 @@ use tailbound_feed::{
 };
 use tailbound_ledger::{Ledger, Standing};
 use tailbound_model::{HostName, Incarnation, Mono};
-use tailbound_planner::Fleet;
+use tailbound_planner::{Budgets, Fleet, Silences, Survey};
 
 use self::{
     lanes::Lanes,
@@ -26,6 +27,8 @@ use crate::{
 
 /// The history is judged at every fifth tick.
 const TICKS_PER_SETTLE: u64 = 5;
+/// The peers are asked after silent hosts every 400 ms.
+const TICKS_PER_INQUIRY: u64 = 8;
 const REFILL_WAIT: Time = millis(1000);
 
 /// One start of a server.
@@ -44,7 +47,11 @@ pub struct Server {
     pub wants_history: Option<(Time, usize)>,
     applied: usize,
     unpublished: u64,
+    published: Ledger,
     ticks: u64,
+    silences: Silences,
+    budgets: Budgets,
+    inquiry: Option<endpoints::Inquiry>,
 }
 
 /// What the lanes plan from and speak through.
@@ -74,7 +81,11 @@ impl Server {
             wants_history: None,
             applied: 0,
             unpublished: 0,
+            published: Ledger::default(),
             ticks: 0,
+            silences: Silences::default(),
+            budgets: Budgets::default(),
+            inquiry: None,
         }
     }
 
@@ -91,6 +102,10 @@ impl Server {
                 self.raft.handle(io, peer, envelope);
                 self.follow_log(io);
             }
+            (_, Packet::Missed(asked, hosts)) => self.answer_peer(io, from, asked, hosts),
+            (Node::Server(peer), Packet::Heard(asked, told)) => {
+                self.handle_answer(peer, asked, told)
+            }
             (Node::Relay(relay), Packet::Up(up))
                 if up.addressee().is_none_or(|id| id == self.id) =>
             {
@@ -104,6 +119,8 @@ impl Server {
     fn handle_up(&mut self, io: &mut Io, relay: usize, up: Up) {
         let now = self.view.clock.mono(io.now);
         match up {
+            // No simulated task calls another.
+            Up::Wants(_) | Up::MoreWants(_) => {}
             Up::Host(host, start, message) => {
                 if let FromHost::Digest { sequence, .. } = message {
                     let newest = self.view.newest.entry(host.clone()).or_default();
@@ -131,12 +148,14 @@ impl Server {
                     io.send(Node::Server(self.index), Node::Relay(relay), Packet::Down(receipt));
                 }
             }
-            Up::Register(_) | Up::Alive(_) => {}
+            Up::Register(_) | Up::Summary(_) | Up::Alive(_) | Up::Probe(_) => {}
             Up::Beacons(beacons) => {
+                let echo = beacons.iter().find(|it| it.replica == self.id).map(|it| it.sent);
+                self.view.tracker.hearing.handle_relay(now, LinkId(relay as u64), echo);
                 self.time.handle_relayed(now, self.view.clock.own_time(io.now), self.id, &beacons);
                 self.peer_beacons = beacons;
             }
-            Up::Logs { .. } => {}
+            Up::Answer { .. } | Up::Calls(..) => {}
         }
     }
 
@@ -150,12 +169,18 @@ impl Server {
         self.ticks += 1;
         if self.ticks.is_multiple_of(TICKS_PER_SETTLE) {
             self.settle_history(io, now);
+            self.keep_budgets(now);
+            self.list_endpoints(io, now);
+        }
+        if self.ticks.is_multiple_of(TICKS_PER_INQUIRY) {
+            self.ask_peers(io, now);
         }
         let beacons = vec![Beacon {
             name: format!("server-{}", self.index).parse().expect("the name is valid"),
             replica: self.id,
             sent: now,
             wall: self.view.clock.wall(io.now),
+            timing: self.time.timing(),
             leading: self.view.tracker.is_leading(),
             servers: self.size,
             progress: self.history.progress(),
@@ -180,6 +205,14 @@ impl Server {
             let peer = peer.as_str().strip_prefix("server-").and_then(|n| n.parse().ok());
             self.wants_history = peer.map(|peer| (io.now + REFILL_WAIT, peer));
         }
+    }
+
+    fn keep_budgets(&mut self, now: Mono) {
+        let Some(second) = self.budgets.next_due(self.time.time().second(now)) else { return };
+        let View { ledger, fleet, .. } = &mut self.view;
+        let excerpt = self.history.excerpt(second..second + 1);
+        self.budgets.enter(&Survey { ledger, fleet, now }, |job| excerpt.of(job).series);
+        fleet.rations = self.budgets.rations().into();
     }
 
     pub fn copy_history(&self) -> Option<Snapshot> {
@@ -214,13 +247,17 @@ impl Server {
         }
         let View { ledger, tracker, .. } = &mut self.view;
         for host in ledger.assignments_changed_from(self.unpublished) {
-            tracker.publish(now, host.name(), ledger.assignment(host));
+            let amend = |amendment| tracker.amend(now, host.name(), amendment);
+            if !ledger.amendment(host, &self.published).is_some_and(amend) {
+                tracker.publish(now, host.name(), ledger.assignment(host));
+            }
             if host.standing == Standing::Forgotten {
                 tracker.forget(host.name());
                 self.history.forget(host.name());
             }
         }
         self.unpublished = ledger.version().index + 1;
+        self.published = ledger.clone();
     }
 
     fn flush(&mut self, io: &mut Io) {

@@ -26,6 +26,9 @@ pub struct Options {
     /// Send to this job's ready replicas instead, following them as they change.
     #[arg(long, conflicts_with = "to")]
     job: Option<String>,
+    /// The host name in each request, by which a gateway finds the route.
+    #[arg(long, default_value = "service")]
+    host: String,
     /// Requests a second at the peak.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=200_000))]
     rate: u32,
@@ -50,7 +53,14 @@ pub(crate) fn run(options: Options) -> anyhow::Result<()> {
     crate::set_huge_pages(false)?;
     let Options { shape, timeout, seed, .. } = options;
     let targets = vec![Target { quantile: Quantile::P99, latency: options.target }];
-    let plan = Plan { rate: options.rate.into(), shape, targets, timeout, seed };
+    let plan = Plan {
+        rate: options.rate.into(),
+        shape,
+        targets,
+        timeout,
+        seed,
+        host: options.host.clone(),
+    };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let (changes, changed) = mpsc::channel();

@@ -36,9 +36,9 @@ impl Connection {
         }
     }
 
-    pub(super) fn ask(&mut self, key: u64) {
+    pub(super) fn ask(&mut self, host: &str, key: u64) {
         self.head.clear();
-        self.unsent = format!("GET /key/{key} HTTP/1.1\r\nHost: service\r\n\r\n").into_bytes();
+        self.unsent = format!("GET /key/{key} HTTP/1.1\r\nHost: {host}\r\n\r\n").into_bytes();
     }
 
     pub(super) fn interest(&self) -> PollFd<'_> {

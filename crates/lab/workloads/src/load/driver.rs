@@ -95,7 +95,7 @@ impl<'a> Driver<'a> {
             while let Some(request) = pool.waiting.pop_front_if(|_| pool.busy < MAX_CONNECTIONS) {
                 match pool.idle.pop().map_or_else(|| Connection::open(replica), Ok) {
                     Ok(mut connection) => {
-                        connection.ask(request.key);
+                        connection.ask(&self.plan.host, request.key);
                         pool.busy += 1;
                         self.exchanges.push(Exchange { replica, request, connection });
                     }

@@ -66,12 +66,21 @@ pub struct Plan {
     pub timeout: Duration,
     /// Chooses the times, keys and replicas.
     pub seed: u64,
+    /// What requests give as their `Host`.
+    pub host: String,
 }
 
 impl Plan {
     /// `rate` requests a second, all the time.
     pub fn steady(rate: f64, targets: Vec<Target>) -> Self {
-        Self { rate, shape: Shape::STEADY, targets, timeout: Duration::from_secs(1), seed: 0 }
+        Self {
+            rate,
+            shape: Shape::STEADY,
+            targets,
+            timeout: Duration::from_secs(1),
+            seed: 0,
+            host: "service".into(),
+        }
     }
 }
 

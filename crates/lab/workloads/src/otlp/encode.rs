@@ -11,8 +11,11 @@ use rand::{RngExt, rngs::SmallRng};
 const KIND_SERVER: i32 = 2;
 const STATUS_UNSET: u8 = 0;
 const STATUS_ERROR: u8 = 2;
+/// 200 and 500 as varints, which have the same length.
+const HTTP_OK: [u8; 2] = [0xc8, 0x01];
+const HTTP_ERROR: [u8; 2] = [0xf4, 0x03];
 
-/// What HTTP server instrumentation usually attaches.
+/// What HTTP server instrumentation usually attaches, besides the status code.
 const ATTRIBUTES: [(&str, &str); 8] = [
     ("http.request.method", "GET"),
     ("http.route", "/key/{key}"),
@@ -36,9 +39,9 @@ pub(crate) struct Span {
 /// Encodes `ExportTraceServiceRequest`s.
 pub(crate) struct Encoder {
     resource: Vec<u8>,
-    /// One span, and where its trace id, span id, start, end and status code go.
+    /// One span, and where its trace id, span id, start, end, status and HTTP status go.
     blank: Vec<u8>,
-    places: [usize; 5],
+    places: [usize; 6],
     ids: SmallRng,
     /// The request up to its spans.
     prefix: Vec<u8>,
@@ -58,7 +61,11 @@ impl Encoder {
         int32::encode(3, &STATUS_UNSET.into(), &mut status);
         let (trace_id, span_id) = ((field(1, &[0; 16]), 16), (field(2, &[0; 8]), 8));
         let mut span = Vec::new();
-        let places = [trace_id, span_id, fixed64(7), fixed64(8), (field(15, &status), 1)].map(
+        let mut number = Vec::new();
+        int32::encode(3, &200, &mut number);
+        let answer = [field(1, b"http.response.status_code"), field(2, &number)].concat();
+        let (status, answer) = ((field(15, &status), 1), (field(9, &answer), HTTP_OK.len()));
+        let places = [trace_id, span_id, fixed64(7), fixed64(8), status, answer].map(
             |(field, value_bytes)| {
                 span.extend(field);
                 span.len() - value_bytes
@@ -84,7 +91,7 @@ impl Encoder {
         while self.spans.len() < self.length {
             self.spans.extend(&self.blank);
         }
-        let [trace_id, span_id, start, end, status] = self.places;
+        let [trace_id, span_id, start, end, status, answer] = self.places;
         for (span, out) in spans.iter().zip(self.spans.chunks_exact_mut(self.blank.len())) {
             let mut put = |at: usize, value: u64| {
                 out[at..at + 8].copy_from_slice(&value.to_le_bytes());
@@ -95,6 +102,11 @@ impl Encoder {
             put(start, span.end.saturating_sub(span.duration).as_nanos() as u64);
             put(end, span.end.as_nanos() as u64);
             out[status] = if span.failed { STATUS_ERROR } else { STATUS_UNSET };
+            out[answer..answer + 2].copy_from_slice(if span.failed {
+                &HTTP_ERROR
+            } else {
+                &HTTP_OK
+            });
         }
         self.prefix.clear();
         let framed = 1 + encoded_len_varint(self.length as u64) + self.length;
@@ -128,6 +140,7 @@ fn attribute(tag: u32, key: &str, value: &str) -> Vec<u8> {
 mod tests {
     use opentelemetry_proto::tonic::{
         collector::trace::v1::ExportTraceServiceRequest,
+        common::v1::any_value::Value,
         trace::v1::{span::SpanKind, status::StatusCode},
     };
     use prost::Message;
@@ -149,7 +162,9 @@ mod tests {
         let [good, bad] = &resource.scope_spans[0].spans[..] else { panic!("not two spans") };
         assert_eq!(good.end_time_unix_nano - good.start_time_unix_nano, 7_000_000);
         assert_eq!((good.kind(), &good.status), (SpanKind::Server, &Some(Default::default())));
-        assert_eq!((good.trace_id.len(), good.attributes.len()), (16, ATTRIBUTES.len()));
+        assert_eq!((good.trace_id.len(), good.attributes.len()), (16, ATTRIBUTES.len() + 1));
+        let answers = [good, bad].map(|span| span.attributes[0].value.clone().unwrap().value);
+        assert_eq!(answers, [200, 500].map(|status| Some(Value::IntValue(status))));
         assert_eq!(bad.status.as_ref().unwrap().code(), StatusCode::Error);
         assert_ne!(good.span_id, bad.span_id);
     }

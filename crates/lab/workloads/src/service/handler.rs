@@ -28,6 +28,9 @@ const JOURNAL_PAGES: u64 = 256;
 /// Time for busy clients to be told to close their connections, and to see a withdrawn endpoint.
 const DRAIN_GRACE: Duration = Duration::from_millis(200);
 
+/// A request that would wait longer than this for a worker fails.
+const LONGEST_QUEUE: Duration = Duration::from_secs(1);
+
 enum Store {
     None,
     Table(Ring),
@@ -41,6 +44,8 @@ pub(super) struct Handler {
     store: Store,
     body: Vec<u8>,
     delay: Mutex<Schedule>,
+    /// When each worker is next free, if their number is limited.
+    workers: Option<Mutex<Vec<Instant>>>,
     spans: Option<Arc<SpanQueue>>,
     stopping: AtomicBool,
     /// Read while a request is in hand, and written to wait for them all.
@@ -60,7 +65,8 @@ impl Handler {
         };
         let (started, delay) = (Instant::now(), Mutex::new(options.delay));
         let (stopping, busy) = Default::default();
-        Ok(Self { options, started, store, body, delay, spans, stopping, busy })
+        let workers = options.workers.map(|count| Mutex::new(vec![started; count.into()]));
+        Ok(Self { options, started, store, body, delay, workers, spans, stopping, busy })
     }
 
     /// The status line and body of the answer.
@@ -102,14 +108,26 @@ impl Handler {
         let key = path.strip_prefix("/key/").and_then(|key| key.parse().ok());
         let outcome = self.work(key.unwrap_or_else(rand::random));
         let delay = self.delay.lock().draw(start_unix);
-        thread::sleep(delay);
+        let wait = self.book_worker(delay);
+        thread::sleep(wait.map_or(Duration::ZERO, |wait| wait + delay));
 
-        let failed = outcome.is_err() || rand::random_bool(self.options.fail_share);
+        let failed =
+            wait.is_none() || outcome.is_err() || rand::random_bool(self.options.fail_share);
         if let Some(spans) = &self.spans {
             let duration = start.elapsed();
             spans.push(Span { end: start_unix + duration, duration, failed });
         }
         !failed
+    }
+
+    /// Takes the next free worker for `length`, and says how long it is until then, unless that is too long.
+    fn book_worker(&self, length: Duration) -> Option<Duration> {
+        let Some(workers) = &self.workers else { return Some(Duration::ZERO) };
+        let (mut workers, now) = (workers.lock(), Instant::now());
+        let free = workers.iter_mut().min().filter(|free| **free <= now + LONGEST_QUEUE)?;
+        let wait = free.saturating_duration_since(now);
+        *free = now + wait + length;
+        Some(wait)
     }
 
     fn work(&self, key: u64) -> io::Result<()> {

@@ -73,6 +73,9 @@ pub struct Options {
     /// The share of requests that fail with status 500.
     #[arg(long, default_value_t = 0.0, value_parser = flags::share)]
     fail_share: f64,
+    /// Delay only this many requests at once. The rest queue, and fail if that would take over a second.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    workers: Option<u16>,
     #[command(flatten)]
     delay: delay::Schedule,
 }

@@ -8,7 +8,7 @@ use std::{
     mem::MaybeUninit,
     os::unix::process::{CommandExt, ExitStatusExt},
     path::Path,
-    process::{Command, ExitCode, ExitStatus},
+    process::{ExitCode, ExitStatus},
     time::{Duration, Instant},
 };
 
@@ -61,10 +61,9 @@ pub fn run(bundle: &Path, name: &str) -> anyhow::Result<ExitCode> {
     // Elsewhere its signal to all would reach the whole machine.
     anyhow::ensure!(std::process::id() == 1, "only a keeper may run this");
     let (signals, began) = (mask_signals(libc::SIG_BLOCK), Instant::now());
-    let mut runc = Command::new("runc");
-    runc.arg("--root").arg(bundle.join("state")).arg("--log").arg(bundle.join("runc.log"));
-    // Being rootless makes it carry on when it may not create cgroups.
-    runc.args(["--log-format=json", "--rootless=true", "run", "--detach", "--bundle"]).arg(bundle);
+    let mut runc = super::runc(bundle);
+    runc.arg("--log").arg(bundle.join("runc.log"));
+    runc.args(["--log-format=json", "run", "--detach", "--bundle"]).arg(bundle);
     runc.arg("--pid-file").arg(bundle.join(PID_FILE)).arg(name);
     let unblock = || {
         mask_signals(libc::SIG_UNBLOCK);
@@ -129,7 +128,11 @@ fn next_signal(blocked: &libc::sigset_t) -> io::Result<libc::c_int> {
 
 /// As a shell gives it, since process 1 cannot end itself with a signal.
 pub fn code_of(status: ExitStatus) -> ExitCode {
-    ExitCode::from(status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8)
+    number_of(status).into()
+}
+
+pub fn number_of(status: ExitStatus) -> u8 {
+    status.code().unwrap_or_else(|| 128 + status.signal().unwrap_or(0)) as u8
 }
 
 #[cfg(test)]

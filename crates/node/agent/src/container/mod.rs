@@ -15,7 +15,7 @@ use std::{
     ffi::OsStr,
     fs,
     io::ErrorKind,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Command, Output, Stdio},
     time::Duration,
 };
@@ -162,6 +162,28 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
         environment: [("PATH".into(), Secret::new(PATH))].into(),
         ..launch
     })
+}
+
+fn runc(bundle: &Path) -> Command {
+    let mut runc = Command::new("runc");
+    // Being rootless makes it carry on when it may not create cgroups.
+    runc.env("PATH", PATH).arg("--rootless=true").arg("--root").arg(bundle.join("state"));
+    runc
+}
+
+/// Runs `words` in the task's container, confined as its command is. The caller must have entered the
+/// namespaces of its [`init`]. With a `term`, standard input is a terminal.
+pub fn exec_command(
+    (folder, task): (&Folder, TaskId),
+    pid_file: &Path,
+    term: Option<&str>,
+    words: &[String],
+) -> Command {
+    let mut runc = runc(&folder.bundle(task));
+    runc.args(["exec", "--pid-file"]).arg(pid_file);
+    runc.args(term.iter().flat_map(|term| ["--tty".into(), format!("--env=TERM={term}")]));
+    runc.arg(name(folder, task)).args(words);
+    runc
 }
 
 /// The folder that holds what the task has written over its image, if it has one.

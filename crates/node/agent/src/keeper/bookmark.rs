@@ -1,18 +1,42 @@
 //! Where the copying of a task's output stands, for its next launch and for the next keeper.
 //!
-//! The file is overwritten in place, which a full disk allows. Its first byte says whether the held
-//! bytes can be trusted, and is set only once they are whole.
+//! The file is overwritten in place, which a full disk allows, and in one short write, which a kill cannot tear.
 
 use std::{
     fs::{self, File},
-    io::Read,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
+use serde::{Deserialize, Serialize};
 use tailbound_model::TaskId;
 
-use crate::folder::Folder;
+use crate::{
+    folder::{self, Folder},
+    logs::Held,
+};
+
+/// Releases up to 0.3 began the file with 0 or 1.
+const FORMAT: u8 = 2;
+
+/// The copier's state between two batches of output.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Place {
+    /// The offset in the log at which the next batch goes.
+    pub offset: u64,
+    /// Bytes that the disk had no room for, and that the log does not mention yet.
+    pub lost: u64,
+    /// What the redactor holds back, if that is known.
+    pub held: Option<Held>,
+}
+
+/// The places around the batch that is being copied.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Marks {
+    pub before: Place,
+    /// Once the batch is in the log: the place after it, and how many bytes the stage has without it.
+    pub after: Option<(Place, u64)>,
+}
 
 pub fn beside(fifo: &Path) -> PathBuf {
     fifo.with_extension("bookmark")
@@ -20,8 +44,10 @@ pub fn beside(fifo: &Path) -> PathBuf {
 
 /// The bytes that were dropped, and that the log does not mention.
 pub fn lost_output(bookmark: &Path) -> u64 {
-    let bytes = fs::read(bookmark).unwrap_or_default();
-    postcard::from_bytes::<(bool, u64)>(&bytes).map_or(0, |(_, lost)| lost)
+    match read(bookmark) {
+        Found::Marks(marks) => marks.after.map_or(marks.before, |(after, _)| after).lost,
+        Found::Earlier { lost, .. } => lost,
+    }
 }
 
 /// Moves such a count of an ended task to its log, which needs no room.
@@ -34,33 +60,36 @@ pub fn keep_last(folder: &Folder, task: TaskId) {
     }
 }
 
+pub enum Found {
+    Marks(Marks),
+    /// From a keeper that had no stage, or from none.
+    Earlier {
+        lost: u64,
+        held: Option<Vec<u8>>,
+    },
+}
+
+pub fn read(path: &Path) -> Found {
+    let bytes = fs::read(path).unwrap_or_default();
+    folder::decode_as(FORMAT, &bytes).map(Found::Marks).unwrap_or_else(|_| {
+        let (lost, held) = tailbound_migration::agent::bookmark(&bytes);
+        Found::Earlier { lost, held }
+    })
+}
+
 /// A bookmark that cannot be written reads as one that says nothing.
 pub struct Bookmark(Option<File>);
 
 impl Bookmark {
-    /// Also returns the bytes of output that were lost, and those that were held back, if that is known.
-    pub fn open(path: &Path) -> (Self, u64, Option<Vec<u8>>) {
-        let file = File::options().create(true).truncate(false).read(true).write(true).open(path);
-        let (mut file, mut bytes) = (file.ok(), Vec::new());
-        let _ = file.as_mut().map(|file| file.read_to_end(&mut bytes));
-        let (is_whole, lost, held): (bool, u64, Vec<u8>) =
-            postcard::from_bytes(&bytes).unwrap_or_default();
-        (Self(file), lost, is_whole.then_some(held))
+    pub fn open(path: &Path) -> Self {
+        Self(File::options().create(true).truncate(false).write(true).open(path).ok())
     }
 
-    /// Says that more is about to be taken out of the FIFO.
-    pub fn spoil(&self) {
-        self.write(&[0]);
-    }
-
-    pub fn set(&self, lost: u64, held: Option<&[u8]>) {
-        let bytes = postcard::to_stdvec(&(false, lost, held.unwrap_or_default()));
-        if bytes.is_ok_and(|bytes| self.write(&bytes)) && held.is_some() {
-            self.write(&[1]);
+    pub fn set(&self, marks: Marks) {
+        if let Some(file) = &self.0
+            && file.write_all_at(&folder::encode_as(FORMAT, &marks), 0).is_err()
+        {
+            let _stale = file.set_len(0);
         }
-    }
-
-    fn write(&self, bytes: &[u8]) -> bool {
-        self.0.as_ref().is_some_and(|file| file.write_all_at(bytes, 0).is_ok())
     }
 }

@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use futures::{SinkExt, StreamExt, stream::BoxStream};
 use tailbound_model::Mono;
 use tailbound_transport::clock;
-use tokio::{net::UnixStream, sync::mpsc};
+use tokio::{io::AsyncReadExt, net::UnixStream, sync::mpsc};
 
 use super::{Identity, Request, Update, protocol};
 use crate::{
@@ -57,22 +57,22 @@ impl Client {
         for line in std::fs::read_to_string(&log).unwrap_or_default().lines() {
             tracing::warn!("the last keeper said: {line}");
         }
-        let mut keeper = start(folder).context("cannot start the keeper")?;
+        let mut reaper = start(folder).context("cannot start the keeper")?;
+        let mut lifeline = reaper.stdout.take().expect("it is piped");
         let greeting = async {
             loop {
                 if let Ok(greeted) = Self::greet(folder).await {
                     return Ok(greeted);
                 }
-                if let Some(status) = keeper.try_wait()? {
+                if timeout(RETRY, lifeline.read_u8()).await.is_some() {
                     let said = std::fs::read_to_string(&log).unwrap_or_default();
-                    bail!("the keeper ended with {status}: {}", said.trim());
+                    bail!("the keeper ended as it started: {}", said.trim());
                 }
-                tokio::time::sleep(RETRY).await;
             }
         };
         let greeted =
             timeout(KEEPER_TIMEOUT, greeting).await.context("the keeper does not answer")?;
-        tokio::spawn(async move { keeper.wait().await });
+        tokio::spawn(async move { reaper.wait().await });
         greeted
     }
 
@@ -124,15 +124,19 @@ pub fn own_command(name: &str, folder: &Folder) -> Command {
     command
 }
 
-/// Starts a reaper, which starts the keeper and exits as that does if it fails to start.
+/// Starts a reaper, which starts the keeper and may outlive it.
 fn start(folder: &Folder) -> io::Result<tokio::process::Child> {
     let mut command = own_command("agent-reaper", folder);
     command.env_clear().env("NO_COLOR", "1").current_dir("/");
     // Without cgroups, `isolation` keeps its state in the temporary folder.
     command.env("TMPDIR", std::env::temp_dir());
     command.envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
-    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(folder.keeper_log())?);
+    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(File::create(folder.keeper_log())?);
     tokio::process::Command::from(command).spawn()
+}
+
+impl folder::Kept for Identity {
+    const EARLIER: folder::Earlier = folder::Earlier::KeeperLock;
 }
 
 /// Kills the host's keeper, if it has one, and waits until it is gone. Its tasks carry on.

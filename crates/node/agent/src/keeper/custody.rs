@@ -1,4 +1,4 @@
-//! Gives the reaper a descriptor of each task's FIFO before the task starts.
+//! Gives the reaper a descriptor of each task's FIFO and stage before the task starts.
 //!
 //! What a FIFO holds goes with its last descriptor. Once a task has ended, that would be its keeper's.
 //! The descriptors travel over a socket that is the keeper's stdout, which no task inherits.

@@ -12,27 +12,31 @@ mod floor;
 mod mounts;
 mod namespaces;
 mod output;
+mod overrun;
 mod process;
 mod protocol;
 pub mod reaper;
 mod runs;
+mod scratch;
 mod spawn;
+mod stage;
 
 use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
 use anyhow::Context;
 pub use bookmark::{keep_last as keep_last_bookmark, lost_output};
-pub use client::{Client, dismiss};
+pub use client::{Client, dismiss, own_command};
 use data_dir::DataDir;
 pub use floor::lease_renewal;
 use floor::{Floor, LEASE, Leases};
 use futures::{SinkExt, StreamExt, stream::LocalBoxStream};
-pub use namespaces::are_available as has_namespaces;
+pub use namespaces::{SHARED_MEMORY, are_available as has_namespaces};
 use process::Identity;
 pub use protocol::{Aftermath, Launch, Request, Run, RunState, Update};
 use runs::Runs;
-pub use runs::{kill_stored, lives};
+pub use runs::{Launched, kill_stored, launched, lives};
 use rustix::process::{Resource, Rlimit};
+pub use spawn::{become_user, close_from, reset_signals};
 use tailbound_isolation::Isolation;
 use tailbound_model::Mono;
 use tailbound_transport::clock;
@@ -63,7 +67,7 @@ pub fn open_files() -> Rlimit {
 /// # Safety
 ///
 /// Nothing may use or close a descriptor after stderr that is open now.
-unsafe fn detach() -> anyhow::Result<()> {
+pub unsafe fn detach() -> anyhow::Result<()> {
     // SAFETY: passed on to the caller.
     unsafe { spawn::close_from(libc::STDERR_FILENO + 1) };
     rustix::process::setsid().context("cannot leave the agent's session")?;
@@ -173,7 +177,7 @@ impl Keeper {
             self.data_dir = DataDir::seen(setup.data_dir);
         }
         let (mut outgoing, requests) = protocol::split(stream);
-        // It holds three updates for each task at most, and one for each heartbeat and each lifted floor.
+        // It holds four updates for each task at most, and one for each heartbeat and each lifted floor.
         let (updates, mut queue) = mpsc::unbounded_channel();
         tokio::task::spawn_local(async move {
             while let Some(update) = queue.recv().await
@@ -198,6 +202,7 @@ impl Keeper {
                     self.apply_floor();
                 }
             }
+            Request::Release(task) => self.runs.release(task),
             Request::Kill(task) => self.runs.kill(task),
             Request::Forget(task) => self.runs.forget(task),
         }

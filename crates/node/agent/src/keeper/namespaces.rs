@@ -1,22 +1,18 @@
 //! The namespaces that a task gets. The kernel frees all that is in them with the task's last
 //! process, whatever has become of the agent and the keeper by then.
 
-use std::{
-    fs, io,
-    os::{fd::AsRawFd, unix::fs::PermissionsExt},
-    path::Path,
-};
+use std::{fs, io, os::unix::fs::PermissionsExt, path::Path};
 
 use rustix::{
     mount::{self, MountFlags, MountPropagationFlags},
     thread::UnshareFlags,
 };
 
-use super::protocol::Launch;
+use super::{protocol::Launch, scratch};
 use crate::accounts;
 
-const SHARED_MEMORY: &str = "/dev/shm";
-const HARMLESS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
+pub const SHARED_MEMORY: &str = "/dev/shm";
+pub(super) const HARMLESS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 
 /// Whether this process may make them. Root may not in most containers.
 pub fn are_available() -> bool {
@@ -24,26 +20,19 @@ pub fn are_available() -> bool {
     Path::new(SHARED_MEMORY).is_dir() && std::thread::spawn(trial).join().unwrap_or(false)
 }
 
-/// Gives this process's next child a bare command's view of the host: shared memory of its own, and
-/// a name for its user.
+/// Gives this process's next child a bare command's view of the host: folders in memory of its own,
+/// and a name for its user.
 pub fn prepare_command(launch: &Launch, user: u32, work: &Path) -> io::Result<()> {
     leave_host(UnshareFlags::NEWIPC)?;
     let shared = Path::new(SHARED_MEMORY);
-    let of_host = fs::File::open(shared)?;
-    mount::mount("tmpfs", shared, "tmpfs", HARMLESS, c"mode=1777")?;
-    // A host that is kept in memory has its task folder, or the program, beneath the new mount.
-    for needed in [work, Path::new(&launch.command[0])] {
-        let Some(top) = needed.strip_prefix(shared).ok().and_then(|rest| rest.iter().next()) else {
-            continue;
-        };
-        let source = Path::new("/proc/self/fd").join(of_host.as_raw_fd().to_string()).join(top);
-        match fs::metadata(&source) {
-            Ok(found) if found.is_dir() => fs::create_dir_all(shared.join(top))?,
-            Ok(_) => fs::write(shared.join(top), "")?,
-            Err(_) => continue,
-        }
-        mount::mount_bind_recursive(source, shared.join(top))?;
+    // A host that is kept in memory has its task folder, or the program, beneath the new mounts.
+    let mut needed = vec![work, Path::new(&launch.command[0])];
+    needed.extend(launch.delivery.secrets.as_deref());
+    let others = scratch::open_to_all()?.into_iter().filter(|(folder, _)| folder != shared);
+    for (folder, kind) in others {
+        scratch::make_private(&folder, kind, &needed, Some(user))?;
     }
+    scratch::make_private(shared, scratch::Kind::Files, &needed, None)?;
     for (name, entry) in accounts::entries(launch, user) {
         // In memory, so that a replica can restart on a full disk.
         let (draft, file) = (shared.join(".tailbound-accounts"), Path::new("/etc").join(name));

@@ -6,7 +6,7 @@ use futures::{Sink, SinkExt, Stream, StreamExt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tailbound_isolation::TaskKey;
 use tailbound_lifecycle::Exit;
-use tailbound_model::{JobName, Mono, Secret, TaskId};
+use tailbound_model::{JobKey, Mono, Secret, TaskId};
 use tokio::net::UnixStream;
 use tokio_util::{
     bytes::Bytes,
@@ -14,12 +14,13 @@ use tokio_util::{
 };
 
 use crate::{
+    delivery::Delivery,
     disk::Shortage,
     folder::{decode_as, encode_as},
 };
 
 /// Leads every message. Raise it whenever an agent must not go on with an older keeper.
-const FORMAT: u8 = 6;
+const FORMAT: u8 = 9;
 
 /// From the agent.
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,6 +32,8 @@ pub enum Request {
     Kill(TaskId),
     /// The task is over and its end is committed.
     Forget(TaskId),
+    /// Lets a held process run its command.
+    Release(TaskId),
 }
 
 /// From the keeper.
@@ -62,13 +65,17 @@ pub struct Launch {
     /// The user and group to run as; the keeper's own if absent.
     pub user: Option<u32>,
     /// That user's name.
-    pub job_name: JobName,
+    pub job_name: JobKey,
     /// Whether the host lets a bare command have namespaces of its own.
     pub namespaces: bool,
     /// The container's root, if the command is a runtime, which starts as root and becomes `user` itself.
     pub container: Option<PathBuf>,
     /// Masked in the task's log.
     pub secrets: Vec<Secret>,
+    /// What goes in the working folder before the command runs.
+    pub delivery: Delivery,
+    /// Whether the process waits for [`Request::Release`].
+    pub is_held: bool,
 }
 
 /// One launch of a task.
@@ -98,6 +105,8 @@ pub enum RunState {
         started: Mono,
     },
     Exited(Exit),
+    /// Forked, and waiting for [`Request::Release`]. It is not written down, so it ends with its keeper.
+    Held,
 }
 
 /// Splits a connection into the messages that go out and those that come in.

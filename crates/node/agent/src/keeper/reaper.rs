@@ -21,7 +21,7 @@ use super::{
     client,
     custody::{self, Custody, is_in_use},
     process::{Identity, REAP_POLL, REAP_POLLS, written_by},
-    runs,
+    runs, stage,
 };
 use crate::{
     disk::Shortage,
@@ -46,7 +46,19 @@ impl Seen {
     }
 }
 
-/// Starts a keeper, and stays for as long as it or one of its tasks does.
+/// A task's `exit` file.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    process: Identity,
+    exit: Exit,
+    seen: Option<Seen>,
+}
+
+impl folder::Kept for Note {
+    const EARLIER: folder::Earlier = folder::Earlier::Exit;
+}
+
+/// Starts a keeper, and stays for as long as it or one of its tasks does. It closes its stdout when the keeper ends.
 pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     // SAFETY: nothing is open yet but what the agent's own parent leaked.
     unsafe { super::detach() }?;
@@ -64,6 +76,7 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     if !status.success() {
         tracing::warn!("the keeper ended with {status}");
     }
+    let _or_the_agent_times_out = File::open("/dev/null").map(rustix::stdio::dup2_stdout);
 
     let mut tasks = BTreeMap::from_iter(runs::unfinished(folder).filter(|it| it.1.is_own_child()));
     let (watched, inherited) = (folder.clone(), Vec::from_iter(tasks.keys().copied()));
@@ -71,6 +84,9 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     let _ = std::thread::Builder::new().spawn(move || runs::witness_timeouts(&watched, inherited));
     let open = |task: &TaskId| custody::open(&folder.output(*task)).ok();
     let mut outputs = Vec::from_iter(tasks.keys().filter_map(open));
+    // A keeper copies the output of the tasks that it has adopted too.
+    let stages = runs::unfinished(folder).map(|(task, _)| stage::beside(&folder.output(task)));
+    outputs.extend(stages.filter_map(|stage| custody::open(&stage).ok()));
     drop(custody);
     while let Some((zombie, exit)) = next_zombie()? {
         let is_it = |_: &_, process: &mut Identity| process.pid == zombie.as_raw_pid() as u32;
@@ -95,7 +111,7 @@ pub fn make_room(folder: &Folder, task: TaskId) {
 }
 
 pub fn note(folder: &Folder, task: TaskId, process: &Identity, exit: &Exit, seen: Option<Seen>) {
-    let note = folder::encode(&(process, exit, seen));
+    let note = folder::encode(&Note { process: process.clone(), exit: exit.clone(), seen });
     if let Err(error) = folder::overwrite(&folder.exit(task), &note) {
         tracing::warn!(%task, %error, "cannot note an exit");
     }
@@ -103,13 +119,13 @@ pub fn note(folder: &Folder, task: TaskId, process: &Identity, exit: &Exit, seen
 
 /// What was seen as the task's `process` ended, if that was noted.
 pub fn seen(folder: &Folder, task: TaskId, process: &Identity) -> Option<Seen> {
-    let (ended, _, seen): (Identity, Exit, _) = folder::load(&folder.exit(task)).ok()?;
+    let Note { process: ended, seen, .. } = folder::load(&folder.exit(task)).ok()?;
     if ended == *process { seen } else { None }
 }
 
 /// How the task's `process` ended, if a reaper saw that.
 pub fn noted(folder: &Folder, task: TaskId, process: &Identity) -> Option<Exit> {
-    let (ended, exit): (Identity, Exit) = folder::load(&folder.exit(task)).ok()?;
+    let Note { process: ended, exit, .. } = folder::load(&folder.exit(task)).ok()?;
     (ended == *process).then_some(exit)
 }
 

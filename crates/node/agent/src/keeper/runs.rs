@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use tailbound_isolation::{Isolation, TaskKey};
 use tailbound_lifecycle::Exit;
@@ -25,12 +26,14 @@ use super::{
     custody,
     mounts::{Held, Mounts},
     output::{self, Copier, Pace},
+    overrun::Race,
     process::{self, Identity},
     protocol::{Aftermath, Launch, Run, RunState, Update},
     reaper::{self, Seen},
-    spawn,
+    spawn, stage,
 };
 use crate::{
+    delivery,
     folder::{self, Folder},
     logs::Writer,
     record::Record,
@@ -47,6 +50,15 @@ struct Stored {
     started: Mono,
     secrets: Vec<Secret>,
     committed: bool,
+    #[serde(default)]
+    environment: BTreeMap<String, Secret>,
+}
+
+/// A process that has yet to run its command.
+struct Forked {
+    pid: Pid,
+    attempt: u32,
+    failure: std::os::unix::net::UnixStream,
 }
 
 type Copying = (Weak<Copier>, JoinHandle<()>);
@@ -65,14 +77,16 @@ struct Shared {
     mounts: Mounts,
     /// With the attempt that each belongs to.
     held: RefCell<BTreeMap<TaskId, (TaskKey, u32, Held)>>,
-    /// Each launch sends three updates at most, and the agent awaits them before it launches more.
+    /// The processes that wait for their release.
+    waiting: RefCell<BTreeMap<TaskId, Forked>>,
+    /// Each launch sends four updates at most, and the agent awaits them before it launches more.
     agent: RefCell<Option<mpsc::UnboundedSender<Update>>>,
 }
 
 impl Runs {
     /// Takes over whatever an earlier keeper left.
     pub fn recover(folder: Folder, isolation: Isolation, mounts: Mounts) -> Self {
-        let (runs, aftermaths, copiers, pace, held, agent) = Default::default();
+        let (runs, aftermaths, copiers, pace, held, waiting, agent) = Default::default();
         let this = Self(Rc::new(Shared {
             folder,
             isolation,
@@ -82,6 +96,7 @@ impl Runs {
             pace,
             mounts,
             held,
+            waiting,
             agent,
         }));
         for task in folder::numbered(&this.0.folder.tasks()).into_iter().map(TaskId) {
@@ -103,8 +118,7 @@ impl Runs {
                     let folder = &this.0.folder;
                     let exit = reaper::noted(folder, task, process).unwrap_or(Exit::Unseen);
                     stored.run.state = RunState::Exited(exit);
-                    let log = Writer::new(folder.logs(task));
-                    let last_words = Copier::open(&folder.output(task), log, &stored.secrets, true);
+                    let last_words = copier(folder, task, &stored.secrets, true);
                     last_words.iter().for_each(Copier::drain);
                 }
             }
@@ -151,18 +165,22 @@ impl Runs {
             started: clock::now(),
             secrets: launch.secrets.clone(),
             committed: launch.key.committed,
+            environment: launch.environment.clone(),
         };
         self.0.runs.borrow_mut().insert(task, stored);
         self.0.aftermaths.borrow_mut().remove(&task);
         self.0.held.borrow_mut().remove(&task);
         // SAFETY: passed on to the caller.
         if let Err(error) = unsafe { self.fork(launch) } {
-            let exit = crate::launch::failure(&anyhow::Error::from(error).context("no process"));
-            self.update(task, attempt, RunState::Exited(exit));
+            self.fail(task, attempt, error);
         }
     }
 
     pub fn kill(&self, task: TaskId) {
+        if let Some(Forked { pid, attempt, .. }) = self.0.waiting.borrow_mut().remove(&task) {
+            self.abort(task, pid, attempt);
+            return self.update(task, attempt, RunState::Exited(Exit::Unseen));
+        }
         let runs = self.0.runs.borrow();
         let alive = runs.get(&task).filter(|stored| !stored.has_exited());
         if let Some(process) = alive.and_then(|stored| stored.process.as_ref()) {
@@ -171,7 +189,8 @@ impl Runs {
     }
 
     pub fn kill_all(&self) {
-        self.0.runs.borrow().keys().for_each(|task| self.kill(*task));
+        let tasks = Vec::from_iter(self.0.runs.borrow().keys().copied());
+        tasks.into_iter().for_each(|task| self.kill(task));
     }
 
     pub fn forget(&self, task: TaskId) {
@@ -200,7 +219,9 @@ impl Runs {
         let started = self.0.runs.borrow().get(&task).map(|stored| stored.started);
         let is_written_down = || {
             let stored = folder::load::<Stored>(&folder.run(task));
-            stored.is_ok_and(|it| Some(it.started) == started && !it.has_exited())
+            stored.is_ok_and(|it| {
+                it.run.attempt == launch.attempt && Some(it.started) >= started && !it.has_exited()
+            })
         };
         let work = folder.work(task);
         // SAFETY: passed on to the caller.
@@ -209,29 +230,59 @@ impl Runs {
         if launch.namespaces && !launch.key.committed {
             held.borrow_mut().insert(task, (launch.key, launch.attempt, mounts.hold(pid)));
         }
+        let forked = Forked { pid, failure, attempt: launch.attempt };
+        if !launch.is_held {
+            return self.let_go(task, forked);
+        }
+        self.0.waiting.borrow_mut().insert(task, forked);
+        self.update(task, launch.attempt, RunState::Held);
+        Ok(())
+    }
+
+    /// Lets a held process run its command. Its `timeout` runs from now.
+    pub fn release(&self, task: TaskId) {
+        let Some(forked) = self.0.waiting.borrow_mut().remove(&task) else { return };
+        let attempt = forked.attempt;
+        self.0.runs.borrow_mut().entry(task).and_modify(|it| it.started = clock::now());
+        if spawn::has_given_up(&forked.failure) {
+            self.abort(task, forked.pid, attempt);
+            let exit = Exit::Hindered("its process was killed while it waited to start".into());
+            self.update(task, attempt, RunState::Exited(exit));
+        } else if let Err(error) = self.let_go(task, forked) {
+            self.fail(task, attempt, error);
+        }
+    }
+
+    fn let_go(&self, task: TaskId, Forked { pid, failure, attempt }: Forked) -> io::Result<()> {
         let watch = || {
             let process = Identity::of(pid)?;
             let handle = process.open().ok_or_else(io::Error::last_os_error)?;
             failure.set_nonblocking(true)?;
             let failure = UnixStream::from_std(failure)?;
             if let Some(stored) = self.0.runs.borrow_mut().get_mut(&task) {
-                stored.process = Some(process);
-                folder::store(&folder.run(task), stored)?;
+                (stored.process, stored.run.state) = (Some(process), RunState::Launching);
+                folder::store(&self.0.folder.run(task), stored)?;
             }
             spawn::let_go(&failure);
-            spawn_local(self.clone().watch(task, launch.attempt, handle, Some(failure)));
+            spawn_local(self.clone().watch(task, attempt, handle, Some(failure)));
             Ok(())
         };
         // A process that is not written down could be started twice, so it may not run at all.
-        watch().inspect_err(|_| {
-            spawn_local(self.clone().release_mounts(task, launch.attempt));
-            let _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL);
-            if let Ok(handle) =
-                rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty())
-            {
-                spawn_local(process::wait(handle, || ()));
-            }
-        })
+        watch().inspect_err(|_| self.abort(task, pid, attempt))
+    }
+
+    /// Ends a process that was never let go.
+    fn abort(&self, task: TaskId, pid: Pid, attempt: u32) {
+        spawn_local(self.clone().release_mounts(task, attempt));
+        let _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL);
+        if let Ok(handle) = rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty()) {
+            spawn_local(process::wait(handle, || ()));
+        }
+    }
+
+    fn fail(&self, task: TaskId, attempt: u32, error: io::Error) {
+        let exit = crate::launch::failure(&anyhow::Error::from(error).context("no process"));
+        self.update(task, attempt, RunState::Exited(exit));
     }
 
     fn copy_output(
@@ -246,8 +297,9 @@ impl Runs {
             earlier.upgrade().inspect(|earlier| earlier.drain());
             copying.abort();
         }
-        let log = Writer::new(self.0.folder.logs(task));
-        let copier = Rc::new(Copier::open(&self.0.folder.output(task), log, secrets, is_adopted)?);
+        let copier = Rc::new(copier(&self.0.folder, task, secrets, is_adopted)?);
+        let _its_reaper_may_be_dead =
+            custody::hand_over(&stage::beside(&self.0.folder.output(task)));
         let (handle, shared) = (Rc::downgrade(&copier), self.0.clone());
         let copying =
             spawn_local(async move { copier.run((!committed).then_some(&shared.pace)).await });
@@ -268,6 +320,9 @@ impl Runs {
     }
 
     async fn watch(self, task: TaskId, attempt: u32, handle: OwnedFd, failure: Option<UnixStream>) {
+        let started = self.0.runs.borrow().get(&task).map(|stored| stored.started);
+        let deadline = started.and_then(|started| deadline(&self.0.folder, task, started));
+        let race = deadline.and_then(|deadline| Race::start(&handle, deadline).ok());
         let mut reason = String::new();
         if let Some(mut failure) = failure {
             let _ = failure.read_to_string(&mut reason).await;
@@ -280,8 +335,11 @@ impl Runs {
         let (pid, mut written) = (main.as_ref().map(|it| it.pid), None);
         let ended = tokio::select! {
             ended = process::wait(handle, || written = pid.and_then(process::written_by)) => ended,
-            never = self.witness_timeout(task) => never,
+            never = self.witness_timeout(task, deadline) => never,
         };
+        if race.is_some_and(Race::deadline_came_first) {
+            note_overrun(&self.0.folder, task);
+        }
         let (exit, zombie) = ended.ok().unzip();
         let exit = match (exit.unwrap_or(Exit::Unseen), &main) {
             (Exit::Unseen, Some(main)) => reaper::await_note(&self.0.folder, task, main).await,
@@ -308,13 +366,10 @@ impl Runs {
     }
 
     /// Notes a task that is alive after its `timeout`, for an agent that is away until it has ended.
-    /// The time of its exit would not do, since the keeper may see that late.
-    async fn witness_timeout<T>(&self, task: TaskId) -> T {
-        let folder = &self.0.folder;
-        let started = self.0.runs.borrow().get(&task).map(|stored| stored.started);
-        if let Some(deadline) = started.and_then(|started| deadline(folder, task, started)) {
+    async fn witness_timeout<T>(&self, task: TaskId, deadline: Option<Mono>) -> T {
+        if let Some(deadline) = deadline {
             tokio::time::sleep(deadline.since(clock::now())).await;
-            note_overrun(folder, task);
+            note_if_alive(&self.0.folder, task);
         }
         std::future::pending().await
     }
@@ -347,14 +402,29 @@ impl Runs {
     }
 }
 
+/// Copies the task's output to its log, with its secret `variables` and files masked.
+fn copier(
+    folder: &Folder,
+    task: TaskId,
+    variables: &[Secret],
+    is_adopted: bool,
+) -> io::Result<Copier> {
+    let secrets = [variables, &delivery::secrets::values(folder, task)].concat();
+    Copier::open(&folder.output(task), Writer::new(folder.logs(task)), &secrets, is_adopted)
+}
+
 fn deadline(folder: &Folder, task: TaskId, started: Mono) -> Option<Mono> {
     Some(started + Record::load(&folder.record(task)).ok()??.memo.assignment.timeout?)
 }
 
+fn note_if_alive(folder: &Folder, task: TaskId) {
+    if lives(folder, task) == Some(true) {
+        note_overrun(folder, task);
+    }
+}
+
 fn note_overrun(folder: &Folder, task: TaskId) {
-    if lives(folder, task) == Some(true)
-        && let Err(error) = std::fs::File::create(folder.overran(task))
-    {
+    if let Err(error) = std::fs::File::create(folder.overran(task)) {
         tracing::warn!(%task, %error, "cannot note a timeout");
     }
 }
@@ -365,13 +435,25 @@ pub fn witness_timeouts(folder: &Folder, tasks: Vec<TaskId>) {
     let due = tasks.into_iter().filter_map(|it| Some((deadline(folder, it, started(it)?)?, it)));
     for (deadline, task) in BTreeSet::from_iter(due) {
         std::thread::sleep(deadline.since(clock::now()));
-        note_overrun(folder, task);
+        note_if_alive(folder, task);
     }
+}
+
+/// A task's latest main process. Its own copy of the environment is no guide, since servers write over that.
+pub struct Launched {
+    pub process: Identity,
+    pub environment: BTreeMap<String, Secret>,
+}
+
+/// The task's latest launch, if a keeper wrote it down.
+pub fn launched(folder: &Folder, task: TaskId) -> Option<Launched> {
+    let Stored { process, environment, .. } = folder::load(&folder.run(task)).ok()?;
+    Some(Launched { process: process?, environment })
 }
 
 /// Whether the main process of the task's latest launch lives now, if a keeper wrote it down.
 pub fn lives(folder: &Folder, task: TaskId) -> Option<bool> {
-    Some(!folder::load::<Stored>(&folder.run(task)).ok()?.process?.has_ended())
+    Some(!launched(folder, task)?.process.has_ended())
 }
 
 /// The main processes whose ends no keeper has written down.
@@ -389,6 +471,10 @@ pub fn kill_stored(folder: &Folder) {
             process.kill_with_group();
         }
     }
+}
+
+impl folder::Kept for Stored {
+    const EARLIER: folder::Earlier = folder::Earlier::Run;
 }
 
 impl Stored {

@@ -102,6 +102,12 @@ pub fn let_go(process: impl AsFd) {
     let _ = rustix::net::send(process, b"\n", rustix::net::SendFlags::NOSIGNAL);
 }
 
+/// Whether such a process has ended, or is about to, without having been let go.
+pub fn has_given_up(process: impl AsFd) -> bool {
+    let flags = rustix::net::RecvFlags::PEEK | rustix::net::RecvFlags::DONTWAIT;
+    rustix::net::recv(process, &mut [0], flags).is_ok()
+}
+
 /// A process that is written down must run, or its exit would count against a command that never
 /// began. One that is not must not, since it will be launched again.
 fn await_keeper(keeper: &UnixStream, is_written_down: impl FnOnce() -> bool) -> anyhow::Result<()> {
@@ -190,12 +196,14 @@ fn become_task(
     joiner.settle().context("cannot take on its priority")?;
     reset_signals();
     rustix::process::umask(Mode::from_raw_mode(0o022));
+    if !launch.delivery.is_empty() {
+        as_user(launch.user, launch.delivery.open()?)?;
+    }
     if launch.container.is_some() {
         namespaces::mount_own_processes().context("cannot mount /proc")?;
         crate::container::init::mask_signals(libc::SIG_BLOCK);
     } else if let Some(user) = launch.user {
-        leave_keyring().context("cannot leave the agent's keyring")?;
-        drop_privileges(user).with_context(|| format!("cannot become user {user}"))?;
+        become_user(user)?;
     }
     // The C library would hand such a script to /bin/sh, whatever its language.
     anyhow::ensure!(
@@ -216,8 +224,13 @@ fn become_task(
     Err(anyhow!("cannot start {program}: {}", explain(launch, &error)))
 }
 
+pub fn become_user(user: u32) -> anyhow::Result<()> {
+    leave_keyring().context("cannot leave the agent's keyring")?;
+    drop_privileges(user).with_context(|| format!("cannot become user {user}"))
+}
+
 /// Signals that were ignored when the agent started, as under `nohup`, stay ignored across `exec`.
-fn reset_signals() {
+pub fn reset_signals() {
     let default_action = [0u64; 4];
     for signal in 1..=64 {
         // SAFETY: zeroes are the kernel's default action, which runs none of our code. The C
@@ -238,6 +251,18 @@ fn leave_keyring() -> io::Result<()> {
         error if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)) => Ok(()),
         error => Err(error),
     }
+}
+
+/// Does `work` with no more access to files than `user` has. The user cannot signal or trace it meanwhile.
+fn as_user(user: Option<u32>, work: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let Some(user) = user else { return work() };
+    let group = rustix::process::getegid();
+    rustix::thread::set_thread_groups(&[])?;
+    rustix::thread::set_thread_res_gid(None, Gid::from_raw(user), None)?;
+    rustix::thread::set_thread_res_uid(None, Uid::from_raw(user), None)?;
+    work()?;
+    rustix::thread::set_thread_res_uid(None, Uid::ROOT, None)?;
+    Ok(rustix::thread::set_thread_res_gid(None, group, None)?)
 }
 
 fn drop_privileges(user: u32) -> io::Result<()> {

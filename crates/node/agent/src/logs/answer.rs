@@ -1,6 +1,10 @@
 //! What a reader is told of a task's log.
 
-use std::{fs::File, io};
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+};
 
 use tailbound_hierarchy::LogChunk;
 use tailbound_model::TaskId;
@@ -15,7 +19,7 @@ use crate::{
 pub fn answer(
     folder: &Folder,
     task: TaskId,
-    from: Option<u64>,
+    (known, from): (Option<u16>, Option<u64>),
     limit: u64,
 ) -> io::Result<LogChunk> {
     let logs = folder.logs(task);
@@ -23,7 +27,10 @@ pub fn answer(
     if !folder.task(task).exists() {
         super::mend(&logs);
     }
-    let mut chunk = super::read(&logs, from, limit)?;
+    let log = id_of(&logs);
+    // The reader's log was lost with its disk, and this one may have outgrown it.
+    let from = from.map(|from| if known.is_some() && known != log { 0 } else { from });
+    let mut chunk = LogChunk { log, ..super::read(&logs, from, limit)? };
     let lost = keeper::lost_output(&folder.last_bookmark(task));
     if lost > 0 {
         let (note, written) = (super::note_of(lost), chunk.end);
@@ -37,7 +44,16 @@ pub fn answer(
         persist(folder, task);
     }
     // Such an offset is of a log that was lost with its disk.
-    if from > Some(chunk.end) { answer(folder, task, Some(0), limit) } else { Ok(chunk) }
+    if from > Some(chunk.end) { answer(folder, task, (None, Some(0)), limit) } else { Ok(chunk) }
+}
+
+/// A log gets its id when it is first read. A link is made in one step, and needs no block.
+fn id_of(logs: &Path) -> Option<u16> {
+    let link = logs.join("id");
+    if std::os::unix::fs::symlink(rand::random::<u16>().to_string(), &link).is_ok() {
+        let _or_it_is_read_again = File::open(logs).and_then(|folder| folder.sync_all());
+    }
+    fs::read_link(link).ok()?.to_str()?.parse().ok()
 }
 
 /// After a power cut the log goes on from what reached the disk, or begins anew if the task's record
@@ -45,6 +61,7 @@ pub fn answer(
 fn persist(folder: &Folder, task: TaskId) {
     let logs = folder.logs(task);
     let segments = numbered(&logs).into_iter().map(|start| logs.join(start.to_string()));
+    let segments = segments.flat_map(|segment| [super::nuls::list_of(&segment), segment]);
     let others = [folder.record(task), folder.task(task), folder.tasks(), folder.all_logs()];
     for path in segments.chain(others).chain([logs.clone()]) {
         // The log of a task on a failing disk is wanted all the more.

@@ -4,7 +4,7 @@
 //! after their first byte's offset, so a follower's offset stays good across a rotation.
 
 mod answer;
-mod mend;
+mod nuls;
 mod redact;
 mod retention;
 
@@ -15,9 +15,9 @@ use std::{
 };
 
 pub use answer::answer;
-use mend::mend;
-pub use mend::mend_all;
-pub use redact::Redactor;
+use nuls::mend;
+pub use nuls::mend_all;
+pub use redact::{Held, Redactor};
 pub use retention::Retention;
 use tailbound_hierarchy::LogChunk;
 use tailbound_model::Memory;
@@ -37,18 +37,29 @@ pub fn note_of(lost: u64) -> String {
 pub struct Writer {
     folder: PathBuf,
     open: Option<Segment>,
-    has_nuls: bool,
 }
 
 struct Segment {
     file: File,
+    nuls: nuls::List,
     start: u64,
     length: u64,
 }
 
 impl Writer {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, open: None, has_nuls: false }
+        Self { folder, open: None }
+    }
+
+    /// The offset that the next byte will have.
+    pub fn end(&self) -> u64 {
+        let on_disk = |start: u64| {
+            start + self.folder.join(start.to_string()).metadata().map_or(0, |found| found.len())
+        };
+        match &self.open {
+            Some(segment) => segment.start + segment.length,
+            None => numbered(&self.folder).pop().map_or(0, on_disk),
+        }
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -60,16 +71,15 @@ impl Writer {
             Some(segment) => segment,
             None => self.open_segment(numbered(&self.folder).pop().unwrap_or(0))?,
         };
-        if !self.has_nuls && bytes.contains(&0) {
-            mend::unmark(&self.folder)?;
-            self.has_nuls = true;
-        }
         if segment.length >= SEGMENT_BYTES {
             for start in numbered(&self.folder).iter().rev().skip(SEGMENTS - 1) {
-                fs::remove_file(self.folder.join(start.to_string()))?;
+                let old = self.folder.join(start.to_string());
+                let _if_it_has_one = fs::remove_file(nuls::list_of(&old));
+                fs::remove_file(old)?;
             }
             segment = self.open_segment(segment.start + segment.length)?;
         }
+        segment.nuls.add(segment.length, bytes)?;
         segment.file.write_all(bytes)?;
         segment.length += bytes.len() as u64;
         self.open = Some(segment);
@@ -81,12 +91,9 @@ impl Writer {
             fs::create_dir(&self.folder)?;
         }
         let path = self.folder.join(start.to_string());
+        let nuls = nuls::List::open(&path)?;
         let file = File::options().create(true).append(true).open(path)?;
-        let length = file.metadata()?.len();
-        if start + length == 0 && !self.has_nuls {
-            mend::mark(&self.folder);
-        }
-        Ok(Segment { length, file, start })
+        Ok(Segment { length: file.metadata()?.len(), file, nuls, start })
     }
 }
 
@@ -102,7 +109,7 @@ pub fn read(folder: &Path, from: Option<u64>, limit: u64) -> io::Result<LogChunk
         }
     }
     let (Some((oldest, _)), Some((newest, last))) = (segments.first(), segments.last()) else {
-        return Ok(LogChunk { from: 0, bytes: Vec::new(), end: 0 });
+        return Ok(LogChunk { from: 0, bytes: Vec::new(), end: 0, log: None });
     };
     let end = newest + last.metadata()?.len();
     let mut gaps = Vec::new();
@@ -119,7 +126,7 @@ pub fn read(folder: &Path, from: Option<u64>, limit: u64) -> io::Result<LogChunk
         file.seek(SeekFrom::Start(offset))?;
         file.take(limit - read).read_to_end(&mut bytes)?;
     }
-    Ok(LogChunk { from, bytes, end })
+    Ok(LogChunk { from, bytes, end, log: None })
 }
 
 /// The bytes that a task's log takes on disk.
@@ -135,12 +142,12 @@ mod tests {
     #[test]
     fn a_reader_gets_past_a_segment_whose_end_was_lost() {
         let scratch = tempfile::tempdir().unwrap();
-        mend::mark(scratch.path());
+        fs::write(scratch.path().join("0.nuls"), "").unwrap();
         for (start, bytes) in [("0", "old\0\0"), ("10", ""), ("20", "new")] {
             fs::write(scratch.path().join(start), bytes).unwrap();
         }
         mend(scratch.path());
-        let chunk = |from, text: &str| LogChunk { from, bytes: text.into(), end: 23 };
+        let chunk = |from, text: &str| LogChunk { from, bytes: text.into(), end: 23, log: None };
         assert_eq!(read(scratch.path(), Some(0), 99).unwrap(), chunk(0, "old"));
         for from in [Some(3), Some(10), None] {
             assert_eq!(read(scratch.path(), from, 99).unwrap(), chunk(20, "new"));
@@ -182,11 +189,11 @@ mod tests {
         let end = written.len() as u64;
         assert_eq!(
             read(&folder, None, 2).unwrap(),
-            LogChunk { from: end - 2, bytes: vec![39, 39], end }
+            LogChunk { from: end - 2, bytes: vec![39, 39], end, log: None }
         );
         assert_eq!(
             read(&folder, Some(u64::MAX), 9).unwrap(),
-            LogChunk { from: end, bytes: vec![], end }
+            LogChunk { from: end, bytes: vec![], end, log: None }
         );
     }
 }

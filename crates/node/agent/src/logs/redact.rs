@@ -1,8 +1,17 @@
 //! Keeps a task's secrets out of its log.
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
+use serde::{Deserialize, Serialize};
 
 const MASK: &[u8] = b"[secret]";
+
+/// Bytes that may begin a secret, named by their place among the secrets so that they can be written down.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Held {
+    secret: usize,
+    start: usize,
+    length: usize,
+}
 
 /// Masks secrets in a stream, wherever the reads happen to split it.
 pub struct Redactor {
@@ -30,18 +39,31 @@ impl Redactor {
         Self { secrets, finder, held: Vec::new(), torn: false, hidden: 0 }
     }
 
-    /// Goes on from another's [`Self::held`]. Without that, the stream may begin anywhere.
+    /// Goes on from the bytes that another [held](Self::held). Without that, the stream may begin anywhere.
     pub fn resume(&mut self, held: Option<Vec<u8>>) {
         (self.torn, self.held) = (held.is_none() && self.has_secrets(), held.unwrap_or_default());
     }
 
-    pub fn has_secrets(&self) -> bool {
+    fn has_secrets(&self) -> bool {
         !self.secrets.is_empty()
     }
 
     /// What it has taken and not returned, if it knows all that came before.
-    pub fn held(&self) -> Option<&[u8]> {
-        (!self.torn && self.hidden == 0).then_some(&self.held)
+    pub fn held(&self) -> Option<Held> {
+        let length = Some(self.held.len()).filter(|_| !self.torn && self.hidden == 0)?;
+        if length == 0 {
+            return Some(Held::default());
+        }
+        self.secrets.iter().enumerate().find_map(|(secret, text)| {
+            let start = text.as_bytes().windows(length).position(|part| part == self.held)?;
+            Some(Held { secret, start, length })
+        })
+    }
+
+    /// The bytes that another with the same secrets held.
+    pub fn bytes_of(&self, Held { secret, start, length }: Held) -> Option<Vec<u8>> {
+        let secret = self.secrets.get(secret).map_or(&[][..], String::as_bytes);
+        Some(secret.get(start..)?.get(..length)?.to_vec())
     }
 
     fn rests(&self) -> impl Iterator<Item = &[u8]> {
@@ -113,12 +135,13 @@ mod tests {
         for (cut, size) in (0..text.len()).flat_map(|cut| [(cut, 1), (cut, 3), (cut, 99)]) {
             let mut first = Redactor::new(secrets.into_iter());
             let before = first.feed(&text[..cut]);
-            let [told, untold] = [first.held().map(Vec::from), None].map(|held| {
-                let mut next = Redactor::new(secrets.into_iter());
-                next.resume(held);
-                let after = text[cut..].chunks(size).flat_map(|part| next.feed(part));
-                String::from_utf8(before.iter().copied().chain(after).collect()).unwrap()
-            });
+            let [told, untold] =
+                [first.held().and_then(|it| first.bytes_of(it)), None].map(|held| {
+                    let mut next = Redactor::new(secrets.into_iter());
+                    next.resume(held);
+                    let after = text[cut..].chunks(size).flat_map(|part| next.feed(part));
+                    String::from_utf8(before.iter().copied().chain(after).collect()).unwrap()
+                });
             assert_eq!(told, "a [secret] b [secret] c\n", "{cut}");
             assert_eq!(untold.replace("[secret]", ""), "a  b  c\n", "{cut} {size}");
         }

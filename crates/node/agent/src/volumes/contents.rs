@@ -1,57 +1,156 @@
-//! How much a volume holds, by which a copy that broke off is told from a whole one.
+//! Reads a volume whole: to checksum it, or to sync it.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{MetadataExt, OpenOptionsExt},
+    },
+    path::Path,
+};
 
-use tailbound_wire::Contents;
+use ring::digest::{Context, SHA256};
+use tailbound_wire::Checksum;
+use tokio_util::sync::CancellationToken;
+use walkdir::{DirEntry, WalkDir};
 
-/// A count that the agent waits for stops here. A new PostgreSQL has a fifth of it.
-pub const QUICK: u64 = 5000;
+/// Each file's sync may flush the disk's cache, so past this many one sync of the disk is quicker.
+/// A new PostgreSQL has half as many.
+const MOST_SYNCED_SINGLY: usize = 2000;
 
-/// Counts up to `most` entries.
-pub fn count(volume: &Path, most: u64) -> io::Result<Contents> {
-    let (mut entries, mut bytes, mut folders) = (0, 0u64, vec![volume.to_owned()]);
-    while let Some(folder) = folders.pop() {
-        for entry in fs::read_dir(folder)? {
-            let entry = entry?;
-            match entry.metadata()? {
-                found if found.is_file() => bytes = bytes.saturating_add(found.len()),
-                found if found.is_dir() && entry.file_name() != "lost+found" => {
-                    folders.push(entry.path());
+/// The volume's root and all that lies in it, but for the folder that every new file system has.
+fn walk(tree: WalkDir) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
+    tree.into_iter().filter_entry(|it| it.depth() != 1 || it.file_name() != "lost+found")
+}
+
+/// The job's user owns the path, and may have put a link or a pipe there.
+fn open(path: &Path) -> io::Result<File> {
+    let file =
+        File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path);
+    file.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+}
+
+/// The SHA-256 of every path, type, permission, link target and byte in a volume.
+///
+/// It leaves out what a faithful copy may change: owners, times, hard links, the permissions of the
+/// root, and sockets, pipes and devices, which hold no data.
+pub fn checksum(volume: &Path, cancel: &CancellationToken) -> io::Result<Checksum> {
+    let (mut all, mut files, mut bytes) = (Context::new(&SHA256), 0, 0);
+    let mut buffer = vec![0; 1 << 20];
+    for entry in walk(WalkDir::new(volume).sort_by_file_name()).skip_while(is_root) {
+        let entry = entry?;
+        let (found, mut contents) = (entry.metadata()?, Context::new(&SHA256));
+        if found.is_symlink() {
+            contents.update(fs::read_link(entry.path())?.as_os_str().as_bytes());
+        } else if found.is_file() {
+            let mut file = open(entry.path())?;
+            files += 1;
+            loop {
+                if cancel.is_cancelled() {
+                    return Err(io::Error::other("it is no longer wanted"));
                 }
-                _ => continue,
+                let length = file.read(&mut buffer)?;
+                if length == 0 {
+                    break;
+                }
+                contents.update(&buffer[..length]);
+                bytes += length as u64;
             }
-            entries += 1;
-            if entries == most {
-                return Ok(Contents { entries, bytes: None });
-            }
+        } else if !found.is_dir() {
+            continue;
         }
+        // No path holds a NUL, and the rest has a fixed length, so two trees never give the same input.
+        all.update(
+            entry.path().strip_prefix(volume).map_err(io::Error::other)?.as_os_str().as_bytes(),
+        );
+        all.update(&[0]);
+        all.update(&(found.mode() & (libc::S_IFMT | 0o777)).to_be_bytes());
+        all.update(contents.finish().as_ref());
     }
-    Ok(Contents { entries, bytes: Some(bytes) })
+    Ok(Checksum { sha256: hex::encode(all.finish()), files, bytes })
 }
 
-/// A number that any change in the volume changes, if a quick look sees all of it. It adds up the
-/// times that no copying can set.
-pub fn stamp(volume: &Path) -> Option<i64> {
-    let changed = |it: &fs::Metadata| it.ctime() << 30 | it.ctime_nsec();
-    let (mut sum, mut entries) = (changed(&volume.metadata().ok()?), 0);
-    let mut folders = vec![volume.to_owned()];
-    while let Some(folder) = folders.pop() {
-        for entry in fs::read_dir(folder).ok()? {
-            let entry = entry.ok()?;
-            let found = entry.metadata().ok()?;
-            (sum, entries) = (sum.wrapping_add(changed(&found)), entries + 1);
-            if entries == QUICK {
-                return None;
-            }
-            if found.is_dir() && entry.file_name() != "lost+found" {
-                folders.push(entry.path());
-            }
-        }
-    }
-    Some(sum)
+fn is_root(entry: &walkdir::Result<DirEntry>) -> bool {
+    entry.as_ref().is_ok_and(|it| it.depth() == 0)
 }
 
-pub fn is_short_of(copy: Contents, source: Contents) -> bool {
-    copy.entries < source.entries
-        || copy.bytes.zip(source.bytes).is_some_and(|(copied, all)| copied < all)
+/// Puts a volume on its disk. A program syncs only what it writes, and whoever copied files in has not.
+///
+/// A sync of the whole disk also waits for neighbours' writes, so a small volume is synced file by file.
+pub fn sync(volume: &Path) -> io::Result<()> {
+    let entries = walk(WalkDir::new(volume)).take(MOST_SYNCED_SINGLY + 1);
+    let entries = entries.collect::<Result<Vec<_>, _>>().ok();
+    let root = File::open(volume)?;
+    let Some(entries) = entries.filter(|all| all.len() <= MOST_SYNCED_SINGLY) else {
+        return Ok(rustix::fs::syncfs(root)?);
+    };
+    let has_data = |it: &&DirEntry| it.file_type().is_file() || it.file_type().is_dir();
+    for entry in entries.iter().skip(1).filter(has_data) {
+        match open(entry.path()) {
+            Ok(file) => file.sync_all()?,
+            // Without root, the agent cannot open what a task has closed to its own user.
+            Err(_) => return Ok(rustix::fs::syncfs(root)?),
+        }
+    }
+    root.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    /// Whether a copy has its source's checksum after `change` was run in it.
+    fn is_equal_after(change: &str) -> bool {
+        let scratch = tempfile::tempdir().unwrap();
+        let script = format!(
+            "mkdir -p source/table source/empty && cd source && printf 100 > table/a && \
+             printf 250 > table/b && ln -s table/a link && cp -a . ../copy && cd ../copy && {change}"
+        );
+        let mut shell = Command::new("sh");
+        assert!(shell.args(["-c", &script]).current_dir(&scratch).status().unwrap().success());
+        let of = |name| checksum(&scratch.path().join(name), &CancellationToken::new()).unwrap();
+        sync(&scratch.path().join("copy")).unwrap();
+        of("source") == of("copy")
+    }
+
+    #[test]
+    fn any_change_of_data_changes_the_checksum_even_if_sizes_and_times_stay() {
+        for change in [
+            "printf 250 > table/a && touch -r ../source/table/a table/a",
+            "mv table/a swap && mv table/b table/a && mv swap table/b",
+            "printf 1002 > table/a && printf 50 > table/b",
+            "mv table/a empty/",
+            "rmdir empty",
+            "rmdir empty && touch empty",
+            "ln -sfn table/b link",
+            "rm link && cp table/a link",
+            "chmod u+x table/a",
+            "mkdir table/lost+found",
+            "touch .hidden",
+        ] {
+            assert!(!is_equal_after(change), "{change}");
+        }
+    }
+
+    #[test]
+    fn what_a_faithful_copy_may_change_does_not() {
+        for change in [
+            "touch table/a",
+            "mkdir lost+found",
+            "mkfifo pipe",
+            "chmod 711 .",
+            "ln table/a ../hard",
+        ] {
+            assert!(is_equal_after(change), "{change}");
+        }
+    }
+
+    #[test]
+    fn a_volume_that_is_absent_has_no_checksum() {
+        let scratch = tempfile::tempdir().unwrap();
+        checksum(&scratch.path().join("absent"), &CancellationToken::new()).unwrap_err();
+    }
 }

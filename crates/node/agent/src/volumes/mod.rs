@@ -5,6 +5,7 @@
 //! JOB.REPLICA.SERIAL/NAME/       one volume, which the job's user owns
 //! JOB.REPLICA.SERIAL/.made/NAME  what that was when a task last started on it
 //! JOB.REPLICA.SERIAL/.cluster    which cluster last ran a task on them
+//! JOB.REPLICA.SERIAL/.arrived    the folder's own name, once the copy that a move made was accepted
 //! ```
 
 mod contents;
@@ -23,13 +24,16 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use place::write_or_warn;
 pub use place::{Place, default_parent};
-use replica::{Loss, Moved, Replica};
+use replica::{Loss, Replica};
 use sources::Sources;
+use tailbound_lifecycle::{CopyCheck, check_copy};
 use tailbound_model::Mono;
 use tailbound_wire::{
-    Assignment, Count, Holdings, Notice, NoticeKind, Source, TaskAssignment, VolumeId, VolumeUse,
+    Assignment, Checksums, Holdings, Notice, NoticeKind, Source, TaskAssignment, VolumeId,
+    VolumeUse,
 };
 use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
 
 use crate::{folder::Folder, tree};
 
@@ -39,11 +43,13 @@ const RETRY_AFTER: Duration = Duration::from_secs(10);
 /// How often a place that cannot be used is looked at again.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
-/// What was found out about a copy, and done to it, while the supervisor went on.
-#[derive(Default)]
+/// A replica's folder, read and synced for a launch while the supervisor went on.
 pub struct Survey {
-    count: Count,
-    is_synced: bool,
+    folder: PathBuf,
+    /// Whether its data was known to be missing when that began.
+    was_awaited: bool,
+    /// Empty unless it is the copy that a move made.
+    checksums: Checksums,
 }
 
 /// One host's volumes.
@@ -56,8 +62,6 @@ pub struct Volumes {
     running: Vec<VolumeId>,
     /// Those that a process still has whose task the servers do not know.
     lingering: Vec<VolumeId>,
-    /// Whether such a task, with volumes or not, has a process.
-    is_stopping_forgotten: bool,
     /// What the servers want deleted.
     removals: Vec<VolumeId>,
     deleting: Option<JoinHandle<()>>,
@@ -82,7 +86,6 @@ impl Volumes {
             epoch,
             running,
             lingering: Vec::new(),
-            is_stopping_forgotten: false,
             removals,
             deleting,
             doomed,
@@ -93,16 +96,28 @@ impl Volumes {
         }
     }
 
-    /// The slow work that [`Self::open`] needs the result of, if the task is the first on copied files.
-    pub fn survey_copy(&self, task: &TaskAssignment) -> Option<impl FnOnce() -> Survey + use<>> {
-        let (volume, names) = (task.volume.as_ref()?, task.template.volumes.clone());
-        let copy = Replica(self.find(self.place.claim().ok()?, volume).ok()?);
-        let (is_moved, wait) = (volume.source.is_some(), self.place.wait_for(&volume.id));
-        copy.needs_sync(&names).then_some(move || {
-            // One that is awaited may still grow.
-            let is_whole = matches!(wait.try_exists(), Ok(false));
-            let count = if is_moved { copy.count() } else { Count::new() };
-            Survey { count, is_synced: is_whole && copy.sync(&names).is_ok() }
+    /// The slow work that [`Self::open`] needs the result of, if the task's folder exists.
+    pub fn survey(
+        &self,
+        task: &TaskAssignment,
+    ) -> Option<impl Future<Output = anyhow::Result<Survey>> + use<>> {
+        let volume = task.volume.as_ref()?;
+        let found = Replica(self.find(self.place.claim().ok()?, volume).ok()?);
+        let is_copy =
+            matches!(volume.source, Some(Source::Read(_))) && !found.has_arrived(&volume.id);
+        let wait = self.place.wait_for(&volume.id);
+        let (exists, cancel) = (found.0.is_dir(), CancellationToken::new());
+        let wanted = cancel.clone().drop_guard();
+        let work = move || {
+            let was_awaited = wait.try_exists()?;
+            let checksums = if is_copy { found.checksums(&cancel)? } else { Checksums::new() };
+            // In this order, all that was read is synced.
+            found.sync()?;
+            Ok(Survey { folder: found.0, was_awaited, checksums })
+        };
+        exists.then_some(async move {
+            let _wanted = wanted;
+            tokio::task::spawn_blocking(work).await?
         })
     }
 
@@ -111,24 +126,42 @@ impl Volumes {
         &mut self,
         task: &TaskAssignment,
         user: Option<u32>,
-        copy: &Survey,
+        survey: Option<&Survey>,
     ) -> anyhow::Result<Vec<(String, PathBuf)>> {
         let Some(volume) = &task.volume else { return Ok(Vec::new()) };
         let (parent, names) = (self.place.claim()?, &task.template.volumes);
         let folder = parent.join(volume.id.to_string());
         let found = Replica(self.find(parent, volume)?);
-        self.check_whole((&found, &copy.count), volume, names, user)?;
-        found.check_owners(names, user)?;
-        // Its new name frees the source for deletion, and after its note it is not checked again.
-        if !copy.is_synced && found.needs_sync(names) {
-            found.sync(names).with_context(|| format!("cannot sync {}", found.0.display()))?;
+        ensure!(
+            survey.map(|it| &it.folder) == Some(&found.0).filter(|it| it.is_dir()),
+            "{} came or went while it was being checked",
+            found.0.display()
+        );
+        let (none, path) = (Checksums::new(), found.0.display().to_string());
+        let checksums = survey.map_or(&none, |it| &it.checksums);
+        match check_copy(volume, found.has_arrived(&volume.id), (&path, checksums)) {
+            CopyCheck::Refused(reason) => bail!(reason),
+            CopyCheck::Equal => drop(fs::remove_file(self.place.wait_for(&volume.id))),
+            CopyCheck::NotDue => {
+                self.check_present(
+                    &found,
+                    volume,
+                    (names, user),
+                    survey.is_some_and(|it| it.was_awaited),
+                )?;
+            }
         }
+        found.check_owners(names, user)?;
         if found.0 != folder {
             let (from, to) = (found.0.display(), folder.display());
             (fs::rename(&found.0, &folder).and_then(|()| sync(parent)))
                 .with_context(|| format!("cannot rename {from}; put or mount it at {to}"))?;
         }
         let replica = Replica(folder.clone());
+        // A volume that this version adds would make it differ from its source.
+        if volume.source.is_some() && !replica.has_arrived(&volume.id) {
+            replica.note_arrival(&volume.id);
+        }
         replica.make(names, user)?;
         // The place itself may be new.
         self.place.claim()?;
@@ -154,42 +187,16 @@ impl Volumes {
     }
 
     /// Fails, with the cure, if data is missing. Only an operator knows when a copy of it is whole.
-    fn check_whole(
+    fn check_present(
         &self,
-        (found, copy): (&Replica, &Count),
+        found: &Replica,
         volume: &VolumeUse,
-        names: &[String],
-        user: Option<u32>,
+        (names, user): (&[String], Option<u32>),
+        was_awaited: bool,
     ) -> anyhow::Result<()> {
         let (VolumeId { job, replica, .. }, wait) = (&volume.id, self.place.wait_for(&volume.id));
         let awaited = wait.try_exists()?;
-        let moved = match &volume.source {
-            Some(Source::Counted(source)) => Some(Moved { copy, source }),
-            Some(Source::Counting) => bail!("its old host is counting the files that were moved"),
-            None => None,
-        };
-        let compared = moved.as_ref().filter(|_| found.is_new(names));
-        // A note that is gone is no word of an operator's here: the copying may have left it out.
-        let word = wait.with_added_extension("accepted");
-        if let Some(difference) = compared.and_then(Moved::difference)
-            && !word.try_exists()?
-        {
-            if !awaited {
-                write_or_warn(&wait, b"");
-            }
-            bail!(
-                "its volumes are missing from {}; {difference}. Copy them again (to take them as they are, \
-                 create {}) and then delete {}, or start it empty with `tailbound volume abandon {job} --replica {replica}`",
-                found.0.display(),
-                word.display(),
-                wait.display(),
-            );
-        }
-        // The word covers only the volumes that were named as differing.
-        let is_waived = |name: &&String| compared.is_some_and(|moved| moved.differs(name));
-        let names = &Vec::from_iter(names.iter().filter(|name| !is_waived(name)).cloned());
-        let must_exist = volume.must_exist && !names.is_empty();
-        if let Some(Loss { path, note }) = found.find_loss(must_exist, names, user, moved)? {
+        if let Some(Loss { path, note }) = found.find_loss(volume.must_exist, names, user)? {
             if !awaited {
                 write_or_warn(&wait, b"");
             }
@@ -213,6 +220,7 @@ impl Volumes {
             );
             fs::remove_file(wait)?;
         }
+        ensure!(awaited || !was_awaited, "its volumes were completed while they were being synced");
         Ok(())
     }
 
@@ -243,15 +251,6 @@ impl Volumes {
         }
     }
 
-    /// Notes what the task has left in its volumes, before its end is told and a copy can begin.
-    pub fn close(&self, task: &TaskAssignment) {
-        if let Some(volume) = &task.volume
-            && let Ok(parent) = self.place.claim()
-        {
-            Replica(parent.join(volume.id.to_string())).note_left(&task.template.volumes);
-        }
-    }
-
     /// Whether the host has not heard of this assignment's epoch since the agent started.
     pub fn is_new_epoch(&self, assignment: &Assignment) -> bool {
         self.epoch != Some(assignment.version.epoch)
@@ -267,16 +266,15 @@ impl Volumes {
         self.sources.handle_assignment(&assignment.sources);
     }
 
-    pub fn note_lingering(&mut self, lingering: Vec<VolumeId>, has_unlisted: bool) {
-        self.unreported |=
-            self.lingering != lingering || self.is_stopping_forgotten != has_unlisted;
-        (self.lingering, self.is_stopping_forgotten) = (lingering, has_unlisted);
+    pub fn note_lingering(&mut self, lingering: Vec<VolumeId>) {
+        self.unreported |= self.lingering != lingering;
+        self.lingering = lingering;
     }
 
     /// Deletes what is ordered and not `in_use`, and returns what the servers should be told.
     pub fn tend(&mut self, now: Mono, in_use: impl Fn(&VolumeId) -> bool) -> Option<Notice> {
-        if let Some(counted) = self.sources.tend(now, &self.place) {
-            let kind = NoticeKind::Counted(Box::new(counted));
+        if let Some(read) = self.sources.tend(now, &self.place, &in_use) {
+            let kind = NoticeKind::SourceRead(Box::new(read));
             return Some(Notice { kind, job: None, evidence: String::new() });
         }
         self.unreported |= self.deleting.take_if(|work| work.is_finished()).is_some();
@@ -316,7 +314,6 @@ impl Volumes {
         let (epoch, cluster, running) = (self.epoch?, self.cluster.clone(), self.running.clone());
         let lingering = self.lingering.clone();
         let mut holdings = Holdings { epoch, cluster, running, lingering, ..Holdings::default() };
-        holdings.is_stopping_forgotten = self.is_stopping_forgotten;
         let Some(parent) = parent else { return Some(holdings) };
         holdings.parent = parent.display().to_string();
         let entries = match fs::read_dir(parent) {

@@ -5,7 +5,6 @@
 //! folder that was last used from another at the same path.
 
 use std::{
-    collections::BTreeSet,
     fs::{self, Metadata},
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
@@ -13,17 +12,19 @@ use std::{
     time::SystemTime,
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tailbound_wire::{Contents, Count};
+use tailbound_wire::{Checksums, VolumeId};
+use tokio_util::sync::CancellationToken;
 
 use super::{
-    contents::{QUICK, count, is_short_of, stamp},
+    contents,
     disks::{Mounts, make},
     place::write_or_warn,
 };
 
 const NOTES: &str = ".made";
+const ARRIVED: &str = ".arrived";
 
 /// A volume as it was when a task last started on it.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -33,10 +34,6 @@ struct Note {
     volume: Inode,
     /// Whether it was on another mount than the replica's folder.
     own_disk: bool,
-    /// What it held when that task's last process had ended.
-    left: Option<Contents>,
-    /// Its [`stamp`] at that time.
-    stamp: Option<i64>,
 }
 
 /// A number alone may be given out again.
@@ -56,37 +53,6 @@ pub struct Loss {
     pub note: Option<PathBuf>,
 }
 
-/// Both ends of a move, counted in full.
-pub struct Moved<'a> {
-    pub copy: &'a Count,
-    pub source: &'a Count,
-}
-
-impl Moved<'_> {
-    /// Whether the source of this volume was counted, and the copy holds something else.
-    pub fn differs(&self, name: &str) -> bool {
-        self.source.get(name).is_some_and(|source| self.copy.get(name) != Some(source))
-    }
-
-    /// Says how the copy differs from its source. One with more is as wrong: it may be from before the stop.
-    pub fn difference(&self) -> Option<String> {
-        let told = |it: Option<&Contents>| {
-            let (entries, bytes) = it.map_or((0, None), |it| (it.entries, it.bytes));
-            format!("{entries} files and folders of {} bytes", bytes.unwrap_or(0))
-        };
-        let differing = self.source.iter().filter(|(name, _)| self.differs(name));
-        // An operator's word covers them all, so each is named.
-        let each = differing.map(|(name, source)| match source.bytes {
-            None => format!("on its old host {name} has lost its note, and perhaps files"),
-            Some(_) => {
-                let (here, there) = (told(self.copy.get(name)), told(Some(source)));
-                format!("{name} holds {here} here, and {there} on its old host")
-            }
-        });
-        each.reduce(|all, next| format!("{all}; {next}"))
-    }
-}
-
 /// The folder `JOB.REPLICA.SERIAL`, which may not exist.
 pub struct Replica(pub PathBuf);
 
@@ -97,7 +63,6 @@ impl Replica {
         must_exist: bool,
         names: &[String],
         user: Option<u32>,
-        moved: Option<Moved>,
     ) -> anyhow::Result<Option<Loss>> {
         // An empty one is a mount point without its disk.
         if must_exist && !entries(&self.0)?.iter().any(|it| is_volume(it)) {
@@ -111,11 +76,7 @@ impl Replica {
             };
             let is_empty = entries(&path)?.is_empty();
             let is_lost = match (last, now) {
-                (Some(last), Some(now)) => {
-                    has_lost_its_data(last, now, is_empty)
-                        || last.folder != now.folder
-                            && self.broke_off(name, last, moved.as_ref())?
-                }
+                (Some(last), Some(now)) => has_lost_its_data(last, now, is_empty),
                 (Some(_), None) => true,
                 // Last used by a release that kept no notes, and which gave each volume to the job.
                 (None, Some(now)) if must_exist && !self.0.join(NOTES).exists() => {
@@ -130,57 +91,45 @@ impl Replica {
         Ok(None)
     }
 
-    /// Whether a copy of a volume lacks files that its replica left. A count of its source overrules that.
-    fn broke_off(&self, name: &str, last: Note, moved: Option<&Moved>) -> anyhow::Result<bool> {
-        let path = self.0.join(name);
-        // A disk that was taken along is no copy.
-        let is_copy = last.volume.1.is_none() || Inode::of(&path)? != last.volume;
-        let Some(Moved { copy, source }) = moved.filter(|_| is_copy) else {
-            let is_short = |left| count(&path, QUICK).is_ok_and(|it| is_short_of(it, left));
-            return Ok(last.left.is_some_and(is_short));
-        };
-        let Some(left) = last.left.filter(|_| !source.contains_key(name)) else { return Ok(false) };
-        let is_short = copy.get(name).map(|it| is_short_of(*it, left));
-        is_short.filter(|is_short| *is_short || left.bytes.is_some()).with_context(|| {
-            format!(
-                "the copy in {} cannot be compared with its source; once you are sure that it is \
-                 whole, delete {}",
-                path.display(),
-                self.0.join(NOTES).join(name).display()
-            )
-        })
+    /// Every volume that it holds, also those that the job's present version does not name.
+    fn volumes(&self) -> anyhow::Result<Vec<String>> {
+        let volumes = entries(&self.0)?.into_iter().filter(|it| is_volume(it));
+        Ok(volumes.filter_map(|it| Some(it.file_name()?.to_str()?.to_owned())).collect())
     }
 
-    /// Counts each volume, however long that takes.
-    pub fn count(&self) -> Count {
-        self.count_where(|_| true)
-    }
-
-    /// The same, but for those that are known not to be where a task last started on them, and may be half a copy.
-    /// One whose note was taken away may be what a copy left behind, so its size is not known.
-    pub fn count_as_source(&self) -> Count {
-        let mut count = self.count_where(|name| {
-            self.noted(name).is_none_or(|last| {
-                self.look(name)
-                    .is_ok_and(|now| (last.folder, last.own_disk) == (now.folder, now.own_disk))
-            })
+    /// Reads each volume, however long that takes.
+    pub fn checksums(&self, cancel: &CancellationToken) -> anyhow::Result<Checksums> {
+        let each = self.volumes()?.into_iter().map(|name| {
+            let checksum = contents::checksum(&self.0.join(&name), cancel);
+            Ok((name, checksum.with_context(|| format!("cannot read {}", self.0.display()))?))
         });
-        for (name, contents) in &mut count {
-            if self.0.join(NOTES).exists() && self.noted(name).is_none() {
-                contents.bytes = None;
-            }
-        }
-        count
+        each.collect()
     }
 
-    fn count_where(&self, is_wanted: impl Fn(&str) -> bool) -> Count {
-        let volumes = entries(&self.0).unwrap_or_default().into_iter().filter(|it| is_volume(it));
-        let names = volumes
-            .filter_map(|it| Some(it.file_name()?.to_str()?.to_owned()))
-            .filter(|it| is_wanted(it));
-        names
-            .filter_map(|name| count(&self.0.join(&name), u64::MAX).ok().map(|it| (name, it)))
-            .collect()
+    /// The same, if this is what the replica last ran on. A copy of a bare mount point, or of a folder
+    /// that the copying has emptied, would equal its source and prove nothing.
+    pub fn checksums_as_source(&self, cancel: &CancellationToken) -> anyhow::Result<Checksums> {
+        let (mut names, notes) = (self.volumes()?, self.0.join(NOTES));
+        ensure!(!names.is_empty(), "{} holds no volume", self.0.display());
+        let noted = entries(&notes)?.into_iter();
+        let noted = noted.filter_map(|it| Some(it.file_name()?.to_str()?.to_owned()));
+        // A note whose writing was cut short has an extension, which no volume's name has.
+        names.extend(noted.filter(|name| !name.contains('.')));
+        // The first releases kept no notes.
+        if let Some(name) = names.iter().find(|name| notes.exists() && !self.is_as_noted(name)) {
+            bail!("{} is not the folder that the replica last ran on", self.0.join(name).display());
+        }
+        self.checksums(cancel)
+    }
+
+    /// Whether a task was let start on it since the move that gave it the name `id`.
+    pub fn has_arrived(&self, id: &VolumeId) -> bool {
+        fs::read_to_string(self.0.join(ARRIVED)).is_ok_and(|noted| noted == id.to_string())
+    }
+
+    /// Notes that. The folder will differ from its source from now on, and no copy of the source has this.
+    pub fn note_arrival(&self, id: &VolumeId) {
+        write_or_warn(&self.0.join(ARRIVED), id.to_string().as_bytes());
     }
 
     /// Whether it exists and is known to hold nothing.
@@ -190,48 +139,15 @@ impl Replica {
 
     /// Whether the volume is the very folder that a task last started on.
     pub fn is_as_noted(&self, name: &str) -> bool {
-        let last = self.noted(name).map(|last| Note { left: None, stamp: None, ..last });
-        self.look(name).is_ok_and(|now| Some(now) == last)
+        self.look(name).is_ok_and(|now| Some(now) == self.noted(name))
     }
 
-    /// Whether it exists, and no task has started on it as it is.
-    pub fn is_new(&self, names: &[String]) -> bool {
-        self.0.is_dir() && !names.iter().all(|name| self.is_as_noted(name))
-    }
-
-    /// Whether it is new, or somebody may have put files into it since its last process ended.
-    pub fn needs_sync(&self, names: &[String]) -> bool {
-        let is_as_left = |name: &String| {
-            let left = self.noted(name).and_then(|last| last.stamp);
-            left.is_some() && left == stamp(&self.0.join(name))
-        };
-        self.is_new(names) || self.0.is_dir() && !names.iter().all(is_as_left)
-    }
-
-    /// Syncs the disks that hold it. Whoever copied it has not, and a program syncs only what it writes.
-    pub fn sync(&self, names: &[String]) -> io::Result<()> {
-        let mut synced = BTreeSet::new();
-        for path in names.iter().map(|name| self.0.join(name)).chain([self.0.clone()]) {
-            let folder = match fs::File::open(path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                folder => folder?,
-            };
-            if synced.insert(folder.metadata()?.dev()) {
-                rustix::fs::syncfs(folder)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Notes what the volumes hold, now that no process writes to them.
-    pub fn note_left(&self, names: &[String]) {
-        for name in names.iter().filter(|name| self.is_as_noted(name)) {
-            let Ok(now) = self.look(name) else { continue };
-            let path = self.0.join(name);
-            let now = Note { left: count(&path, QUICK).ok(), stamp: stamp(&path), ..now };
-            let text = serde_json::to_vec(&now).unwrap_or_default();
-            write_or_warn(&self.0.join(NOTES).join(name), &text);
-        }
+    /// Puts it on its disks, with its name.
+    pub fn sync(&self) -> anyhow::Result<()> {
+        let (volumes, parent) = (self.volumes()?, self.0.parent().unwrap_or(&self.0));
+        (volumes.iter().try_for_each(|name| contents::sync(&self.0.join(name))))
+            .and_then(|()| [&self.0, parent].into_iter().try_for_each(super::sync))
+            .with_context(|| format!("cannot sync {}", self.0.display()))
     }
 
     /// Fails, with the cure, if the files belong to another than `user`.
@@ -288,7 +204,7 @@ impl Replica {
         let (path, mounts) = (self.0.join(name), Mounts::read()?);
         let own_disk = mounts.holding(&path)? != mounts.holding(&self.0)?;
         let (folder, volume) = (Inode::of(&self.0)?, Inode::of(&path)?);
-        Ok(Note { folder, volume, own_disk, left: None, stamp: None })
+        Ok(Note { folder, volume, own_disk })
     }
 }
 
@@ -348,19 +264,8 @@ mod tests {
         Replica(to.into())
     }
 
-    #[test]
-    fn every_volume_that_differs_is_named() {
-        let count = |entries: [u64; 3]| {
-            let each = entries.map(|entries| Contents { entries, bytes: Some(9) });
-            Count::from_iter(["cache", "data", "logs"].map(String::from).into_iter().zip(each))
-        };
-        let (copy, source) = (&count([0, 4, 1]), &count([1, 8, 1]));
-        let told = Moved { copy, source }.difference().unwrap();
-        assert_eq!(["cache", "data", "logs"].map(|name| told.contains(name)), [true, true, false]);
-    }
-
     fn loss(replica: &Replica, names: &[String]) -> Option<PathBuf> {
-        replica.find_loss(true, names, None, None).unwrap().map(|loss| loss.path)
+        replica.find_loss(true, names, None).unwrap().map(|loss| loss.path)
     }
 
     #[test]
@@ -400,25 +305,31 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_with_less_than_its_replica_left_is_not_used() {
-        let (scratch, names) = (tempfile::tempdir().unwrap(), ["data".into()]);
-        let replica = Replica(scratch.path().join("first"));
-        replica.make(&names, None).unwrap();
-        replica.note(&names, false);
-        fs::create_dir(replica.0.join("data/table")).unwrap();
-        fs::write(replica.0.join("data/table/rows"), "one two").unwrap();
-        replica.note_left(&names);
-        assert!(replica.is_as_noted("data") && !replica.needs_sync(&names));
+    fn only_the_folder_that_a_replica_last_ran_on_is_a_source() {
+        let losses = [
+            "mv data ../away && mkdir data",
+            "rm -r data",
+            "rm .made/data",
+            "rm -r data cache",
+            "cp -a . ../copy && rm -r data && mv ../copy/data .",
+        ];
+        for loss in losses {
+            let (scratch, names) = (tempfile::tempdir().unwrap(), ["data".into(), "cache".into()]);
+            let (replica, cancel) = (Replica(scratch.path().join("db")), CancellationToken::new());
+            replica.make(&names, None).unwrap();
+            replica.note(&names, false);
+            assert_eq!(replica.checksums_as_source(&cancel).unwrap().len(), 2);
+            let mut shell = Command::new("sh");
+            assert!(shell.args(["-c", loss]).current_dir(&replica.0).status().unwrap().success());
+            assert!(replica.checksums_as_source(&cancel).is_err(), "{loss}");
+        }
+    }
 
-        let copied = copy(&replica.0, &scratch.path().join("copy"));
-        assert_eq!(loss(&copied, &names), None);
-        fs::write(copied.0.join("data/table/rows"), "one").unwrap();
-        assert_eq!(loss(&copied, &names), Some(copied.0.join("data")));
-
-        // A backup of a running replica may hold anything.
-        replica.note(&names, false);
-        fs::remove_dir_all(replica.0.join("data/table")).unwrap();
-        assert_eq!(loss(&copy(&replica.0, &scratch.path().join("backup")), &names), None);
+    #[test]
+    fn a_note_of_the_last_release_still_names_its_folder() {
+        let note = r#"{"folder":[5,null],"volume":[7,null],"own_disk":true,
+            "left":{"entries":1,"bytes":2},"stamp":3}"#;
+        assert!(serde_json::from_str::<Note>(note).is_ok_and(|it| it.volume.0 == 7 && it.own_disk));
     }
 
     #[test]

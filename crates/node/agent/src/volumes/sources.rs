@@ -1,11 +1,12 @@
-//! Counts the folders that were moved off this host, so that their new hosts can check the copies.
+//! Checksums the folders that were moved off this host, so that their new hosts can check the copies.
 
 use std::collections::BTreeMap;
 
 use futures::FutureExt;
 use tailbound_model::Mono;
-use tailbound_wire::{Count, VolumeId};
+use tailbound_wire::{Checksums, Source, VolumeId};
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{Place, RETRY_AFTER, replica::Replica};
 
@@ -14,7 +15,7 @@ pub struct Sources(BTreeMap<VolumeId, Stage>);
 
 enum Stage {
     Due(Mono),
-    Counting(JoinHandle<Count>),
+    Reading { work: JoinHandle<anyhow::Result<Checksums>>, _wanted: DropGuard },
 }
 
 impl Sources {
@@ -25,20 +26,31 @@ impl Sources {
         }
     }
 
-    /// Returns a count that has ended. A replica waits for it, so a disk that fails gets an empty one.
-    pub fn tend(&mut self, now: Mono, place: &Place) -> Option<(VolumeId, Count)> {
+    /// Returns the result for a folder, once it has been read. None is read while it is `in_use`.
+    pub fn tend(
+        &mut self,
+        now: Mono,
+        place: &Place,
+        in_use: impl Fn(&VolumeId) -> bool,
+    ) -> Option<(VolumeId, Source)> {
         for (id, stage) in &mut self.0 {
             match stage {
-                Stage::Due(due) if *due <= now => {
-                    let folder = place.claim().ok().map(|it| Replica(it.join(id.to_string())));
-                    let count = move || folder.map(|it| it.count_as_source()).unwrap_or_default();
-                    *stage = Stage::Counting(spawn_blocking(count));
+                Stage::Due(due) if *due <= now && !in_use(id) => {
+                    let folder = place.claim().map(|it| Replica(it.join(id.to_string())));
+                    let cancel = CancellationToken::new();
+                    let _wanted = cancel.clone().drop_guard();
+                    let work = spawn_blocking(move || folder?.checksums_as_source(&cancel));
+                    *stage = Stage::Reading { work, _wanted };
                 }
                 Stage::Due(_) => {}
-                Stage::Counting(work) => {
-                    let Some(count) = work.now_or_never() else { continue };
+                Stage::Reading { work, .. } => {
+                    let Some(read) = work.now_or_never() else { continue };
                     *stage = Stage::Due(now + RETRY_AFTER);
-                    return Some((id.clone(), count.unwrap_or_default()));
+                    let source = match read.unwrap_or_else(|panic| Err(panic.into())) {
+                        Ok(checksums) => Source::Read(checksums),
+                        Err(error) => Source::Unreadable(format!("{error:#}")),
+                    };
+                    return Some((id.clone(), source));
                 }
             }
         }

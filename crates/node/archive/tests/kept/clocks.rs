@@ -81,6 +81,42 @@ fn a_host_that_falls_silent_after_a_step_back_is_missed() {
 }
 
 #[test]
+fn a_host_that_is_late_with_seconds_that_a_short_leap_had_skipped_owes_them_once() {
+    let mut rig = Rig::new(1, u64::MAX);
+    rig.run(20);
+    rig.now += 40;
+    rig.run(5);
+    rig.now -= 40;
+    rig.run(5);
+    let cut = rig.now + 1..rig.now + 16;
+    rig.cut_off = vec![1];
+    rig.run(15);
+    rig.cut_off = vec![];
+    rig.run(10);
+    let windows = rig.windows(1, cut, 1);
+    let got = Vec::from_iter(windows.iter().map(|it| (it.sketch.count(), it.coverage)));
+    assert_eq!(got, [(200, 1.0); 15]);
+}
+
+#[test]
+fn the_seconds_just_before_a_step_back_stay_covered_when_time_leaps_forward_again() {
+    for (cut_off, expected) in [(vec![], (200, 1.0)), (vec![1], (100, 0.5))] {
+        let mut rig = Rig::new(1, u64::MAX);
+        rig.run(30);
+        rig.cut_off = cut_off;
+        rig.run(5);
+        let before = rig.now - 5..rig.now;
+        rig.now -= 20;
+        rig.run(5);
+        rig.now += 20;
+        rig.run(10);
+        let windows = rig.windows(1, before, 1);
+        let got = Vec::from_iter(windows.iter().map(|it| (it.sketch.count(), it.coverage)));
+        assert_eq!(got, [expected; 5]);
+    }
+}
+
+#[test]
 fn a_copy_from_a_server_whose_clock_was_fast_holds_all_that_it_names() {
     for seconds in [30, 300] {
         let mut rig = Rig::new(1, u64::MAX);
@@ -125,4 +161,18 @@ fn a_clock_that_was_days_ahead_erases_nothing_of_the_hour_in_which_it_leapt() {
     rig.run(900);
     let (_, _, all) = &rig.account(EPOCH..EPOCH + 120).services[0];
     assert_eq!((all.sketch.count(), all.sketch.errors()), (120 * 200, 60));
+}
+
+#[test]
+fn a_clock_that_was_days_ahead_erases_no_older_minute_or_second() {
+    let mut rig = Rig::new(40, u64::MAX);
+    rig.history.limit_memory(20_000);
+    rig.run(4500);
+    let right = rig.now;
+    rig.now += 3 * DAY;
+    rig.run(900);
+    rig.now = right + 900;
+    rig.run(200);
+    assert!(rig.windows(1, EPOCH..EPOCH + 600, 60).iter().map(|it| it.seconds).eq([60; 10]));
+    assert_every_second(&rig, 1, right - 600..right - 60);
 }

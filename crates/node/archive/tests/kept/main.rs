@@ -135,7 +135,7 @@ fn a_task_that_ended_in_a_long_outage_is_not_missed_after_a_copy_or_another_rest
         if copies {
             let mut copy = Snapshot::default();
             assert!(rig.history.snapshot().into_pieces().any(|piece| {
-                copy.push(postcard::from_bytes(&postcard::to_stdvec(&piece).unwrap()).unwrap())
+                copy.push(tailbound_codec::decode(&tailbound_codec::encode(&piece)).unwrap())
             }));
             rig.history = History::resume(Incarnation(9), rig.now, None);
             rig.history.finish_refill(Some(copy)).unwrap();
@@ -147,6 +147,21 @@ fn a_task_that_ended_in_a_long_outage_is_not_missed_after_a_copy_or_another_rest
         rig.run(10);
         assert_every_second(&rig, 1, EPOCH..rig.now);
     }
+}
+
+#[test]
+fn more_late_cells_than_may_await_the_disk_still_fill_in_every_second() {
+    let mut rig = Rig::new(1500, u64::MAX);
+    rig.history.limit_memory(10 << 20);
+    rig.run(5);
+    rig.cut_off = vec![1];
+    rig.run(245);
+    rig.cut_off.clear();
+    for _ in 0..2 {
+        rig.run(1);
+        rig.write();
+    }
+    [1, 1500].into_iter().for_each(|job| assert_every_second(&rig, job, EPOCH..EPOCH + 240));
 }
 
 #[test]
@@ -184,8 +199,19 @@ fn five_weeks_keep_exact_counts() {
         assert!(all.coverage < 0.01, "the rest of each day was not measured: {}", all.coverage);
     }
     assert_eq!(account.services.len(), 2);
+}
+
+#[test]
+fn seconds_and_minutes_expire_once_the_history_has_been_recorded_for_their_time() {
+    let mut rig = Rig::new(1, u64::MAX);
+    rig.history.limit_memory(20_000);
+    rig.writes = false;
+    while rig.now < EPOCH + 2 * DAY + 3 * 3600 {
+        rig.run(200);
+        rig.write();
+    }
     let lengths: Vec<_> =
-        rig.windows(1, 0..EPOCH + 38 * DAY - 3600, 1).iter().map(|it| it.seconds).collect();
+        rig.windows(1, 0..rig.now - 2 * 3600, 1).iter().map(|it| it.seconds).collect();
     assert_eq!((lengths[0], lengths.last()), (3600, Some(&60)));
 }
 
@@ -231,15 +257,16 @@ fn a_clock_that_was_a_year_ahead_erases_no_week_and_keeps_nothing_out() {
 
 #[test]
 fn past_its_size_it_gives_up_detail_first_and_then_the_oldest_hours() {
-    let mut unbounded = Rig::new(1, u64::MAX);
-    run_days(&mut unbounded, 0..1);
-    let seconds_of_a_day = unbounded.archive.bytes();
-    run_days(&mut unbounded, 1..12);
-    let limit = unbounded.archive.bytes() - seconds_of_a_day - 1500;
+    // This keeps only what is in memory.
+    let mut least = Rig::new(1, 0);
+    run_days(&mut least, 0..12);
+    let limit = least.archive.bytes() + 1500;
     let mut rig = Rig::new(1, limit);
     run_days(&mut rig, 0..12);
     assert!(rig.archive.bytes() <= limit);
-    assert!(rig.account(0..u64::MAX).seconds.start > EPOCH);
+    let oldest = rig.account(0..u64::MAX).seconds.start;
+    assert!(EPOCH < oldest && oldest < least.account(0..u64::MAX).seconds.start);
+    assert_eq!(rig.windows(1, oldest..oldest + 120, 1)[0].seconds, 3600);
     assert_eq!(
         rig.windows(1, EPOCH + 10 * DAY..EPOCH + 10 * DAY + 120, 1000)[0].sketch.count(),
         24_000

@@ -121,7 +121,7 @@ impl Rig {
     }
 
     pub fn run(&mut self, seconds: u64) {
-        let names: Vec<JobName> =
+        let names: Vec<JobKey> =
             (1..=self.jobs).map(|job| format!("job-{job}").parse().unwrap()).collect();
         let hosts: Vec<_> = (0..HOSTS).map(host_name).collect();
         let promise = Promise { targets: vec![TARGET], rate: 200 };
@@ -170,7 +170,7 @@ impl Rig {
         self.account_of(range, None)
     }
 
-    pub fn account_of(&self, range: Range<u64>, only: Option<&JobName>) -> Account {
+    pub fn account_of(&self, range: Range<u64>, only: Option<&JobKey>) -> Account {
         let reading = self.history.read(self.now, range.clone(), None);
         reading.account(range, only, &BTreeMap::new(), &self.archive.view())
     }

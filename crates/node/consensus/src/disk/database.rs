@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     FORMAT,
-    sealed::{STAGING_PREFIX, check_format},
+    sealed::{STAGING_PREFIX, check_format, unreadable},
     snapshot::DUE_AFTER_BYTES,
 };
 use crate::{
@@ -32,6 +32,8 @@ const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const MARKS: TableDefinition<(), &[u8]> = TableDefinition::new("marks");
 /// The first index of which the file may hold any trace. Without the table, that is 0.
 const TRACES_FROM: TableDefinition<(), u64> = TableDefinition::new("traces_from");
+/// Leads each row. It is the format as an overlong varint, which no earlier format began a row with.
+const ROW_MARK: [u8; 2] = [0x80 + FORMAT as u8, 0];
 /// Recent entries are served from the log's own cache, so redb needs little.
 const PAGE_CACHE_BYTES: usize = 4 << 20;
 /// Room for the entries between two snapshots, those kept behind the first, and those that come
@@ -151,8 +153,7 @@ impl Database {
             Ok(table.get(())?.map(|value| value.value().to_vec()))
         })?;
         let value = value.unwrap_or_default();
-        check_format(&self.path, self.decode(&value)?)?;
-        self.decode::<(u32, Marks)>(&value).map(|(_, marks)| marks)
+        self.decode(&value, tailbound_migration::server::log_marks)
     }
 
     fn measure(&self) -> Result<u64, StorageError> {
@@ -169,7 +170,8 @@ impl Database {
         let mut bytes = 0;
         for row in table.range(range).map_err(|error| classify(&self.path, error))? {
             let (key, value) = row.map_err(|error| classify(&self.path, error))?;
-            let entry: Entry = self.decode(value.value())?;
+            let entry: Entry =
+                self.decode(value.value(), tailbound_migration::server::log_entry)?;
             let expected = entries.last().map_or(key.value(), |last| last.log_id.index + 1);
             if entry.log_id.index != expected {
                 let problem = format!("entry {expected} is missing");
@@ -198,7 +200,7 @@ impl Database {
         self.attempt(|redb| {
             let mut transaction = redb.begin_write()?;
             transaction.set_two_phase_commit(only_copy);
-            transaction.open_table(MARKS)?.insert((), encode(&(FORMAT, marks)).as_slice())?;
+            transaction.open_table(MARKS)?.insert((), encode(marks).as_slice())?;
             let mut table = transaction.open_table(ENTRIES)?;
             let mut stored = self.stored_bytes.load(Ordering::Relaxed);
             let mut deletions = DELETIONS_PER_WRITE;
@@ -240,12 +242,22 @@ impl Database {
         work(&self.redb).map_err(|error| classify(&self.path, error))
     }
 
-    fn decode<T: DeserializeOwned>(&self, value: &[u8]) -> Result<T, StorageError> {
+    fn decode<T: DeserializeOwned>(
+        &self,
+        value: &[u8],
+        earlier: fn(&[u8]) -> Result<T, tailbound_migration::Error>,
+    ) -> Result<T, StorageError> {
         let body = value
             .split_last_chunk()
             .filter(|(body, checksum)| crc32fast::hash(body) == u32::from_le_bytes(**checksum))
             .ok_or_else(|| StorageError::damaged(&self.path, "a checksum does not match"))?;
-        super::sealed::decode(&self.path, body.0)
+        match body.0 {
+            [format @ 0x80..=0xff, 0, body @ ..] => {
+                check_format(&self.path, u32::from(format - 0x80))?;
+                tailbound_codec::decode(body).map_err(unreadable(&self.path))
+            }
+            body => earlier(body).map_err(unreadable(&self.path)),
+        }
     }
 }
 
@@ -254,7 +266,7 @@ fn size(value: &[u8]) -> u64 {
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = postcard::to_stdvec(value).expect("Raft's types always encode");
+    let mut bytes = tailbound_codec::append(value, ROW_MARK.to_vec());
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }

@@ -25,7 +25,7 @@ pub(crate) use log::Log;
 pub(crate) use record::{End, Record};
 pub(crate) use snapshot::{Image, SnapshotData, Snapshots};
 
-/// The version of every file's layout, and of the state and the commands in them.
-pub(crate) const FORMAT: u32 = 3;
-/// The earlier ones differ only in the state and the commands, which the state machine still reads.
+/// The layout of every file. Their fields are numbered, so adding one does not change it.
+pub(crate) const FORMAT: u32 = 4;
+/// The migration crate reads the earlier ones.
 const OLDEST_FORMAT: u32 = 1;

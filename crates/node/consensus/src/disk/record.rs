@@ -4,7 +4,7 @@ use std::{fs, io, path::Path};
 
 use serde::{Deserialize, Serialize};
 
-use super::sealed;
+use super::{FORMAT, sealed};
 use crate::{Member, StorageError, member::ClusterId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,17 +42,15 @@ pub(crate) enum End {
     Copy(String),
 }
 
-/// Formats 1 and 2 end before `stops_old_servers`. These are the last four fields' defaults, and a
-/// record that has its own leaves them unread.
-const ADDED_IN_FORMAT_3: [u8; 4] = [0; 4];
-
 impl Record {
     pub(super) fn load(path: &Path) -> Result<Self, StorageError> {
         match fs::read(path) {
-            Ok(bytes) => {
-                let body = sealed::unseal(path, &bytes)?.1;
-                sealed::decode(path, &[body, &ADDED_IN_FORMAT_3].concat())
-            }
+            Ok(bytes) => match sealed::unseal(path, &bytes)? {
+                (FORMAT, body) => tailbound_codec::decode(body).map_err(sealed::unreadable(path)),
+                (_, body) => {
+                    tailbound_migration::server::record(body).map_err(sealed::unreadable(path))
+                }
+            },
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Err(StorageError::damaged(path, "it is missing"))
             }
@@ -61,7 +59,8 @@ impl Record {
     }
 
     pub(super) fn save(&self, path: &Path) -> Result<(), StorageError> {
-        let file = sealed::stage(path, self).and_then(|staged| sealed::publish(staged, path));
+        let file = sealed::stage(path, &tailbound_codec::encode(self))
+            .and_then(|staged| sealed::publish(staged, path));
         file.map(drop).map_err(StorageError::io(path))
     }
 }

@@ -1,14 +1,13 @@
 //! Files that are replaced whole and carry a format version and a checksum.
 //!
-//! The layout is a magic number, the format, a postcard body, and a CRC-32 of all that.
+//! The layout is a magic number, the format, a body, and a CRC-32 of all that.
 
 use std::{
     fs::File,
-    io::{self, BufWriter, Write},
+    io::{self, Write},
     path::Path,
 };
 
-use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
 use super::{FORMAT, OLDEST_FORMAT};
@@ -21,21 +20,18 @@ pub(super) const STAGING_PREFIX: &str = ".staging";
 const SYNC_STEP_BYTES: usize = 4 << 20;
 
 /// Writes `body` beside `path`, ready for [`publish`].
-pub(super) fn stage(path: &Path, body: &impl Serialize) -> io::Result<NamedTempFile> {
+pub(super) fn stage(path: &Path, body: &[u8]) -> io::Result<NamedTempFile> {
     let staged = beside(path)?;
     seal(staged.as_file(), body)?;
     Ok(staged)
 }
 
 /// Writes `body` to an empty file.
-pub(super) fn seal(file: &File, body: &impl Serialize) -> io::Result<()> {
-    let mut out = BufWriter::with_capacity(1 << 18, Staged::new(file));
-    out.write_all(MAGIC)?;
-    out.write_all(&FORMAT.to_le_bytes())?;
-    let encoded = postcard::to_io(body, &mut out).map(drop);
-    // postcard hides the system's error, which a full disk raises again here.
-    let mut staged = out.into_inner().map_err(io::IntoInnerError::into_error)?;
-    encoded.map_err(io::Error::other)?;
+pub(super) fn seal(file: &File, body: &[u8]) -> io::Result<()> {
+    let mut staged = Staged::new(file);
+    staged.write_all(MAGIC)?;
+    staged.write_all(&FORMAT.to_le_bytes())?;
+    body.chunks(SYNC_STEP_BYTES).try_for_each(|chunk| staged.write_all(chunk))?;
     staged.write_all(&staged.checksum.clone().finalize().to_le_bytes())
 }
 
@@ -79,13 +75,9 @@ pub(super) fn check_format(path: &Path, format: u32) -> Result<(), StorageError>
     Err(StorageError::Unsupported { path: path.into(), problem })
 }
 
-/// Decodes the start of a body whose checksum was right.
-pub(super) fn decode<T: DeserializeOwned>(path: &Path, body: &[u8]) -> Result<T, StorageError> {
-    postcard::from_bytes(body).map_err(|error| unreadable(path, &error))
-}
-
-pub(super) fn unreadable(path: &Path, error: &postcard::Error) -> StorageError {
-    StorageError::Unsupported { path: path.into(), problem: error.to_string() }
+/// The error for a body that cannot be decoded, although its checksum was right.
+pub(super) fn unreadable<E: ToString>(path: &Path) -> impl FnOnce(E) -> StorageError {
+    |error| StorageError::Unsupported { path: path.into(), problem: error.to_string() }
 }
 
 fn folder_of(path: &Path) -> &Path {

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use super::sealed;
+use super::{FORMAT, sealed};
 use crate::{StateMachine, StorageError, raft_types::SnapshotMeta};
 
 /// A snapshot is due when the log has grown by this, or by a share of the last snapshot if that is
@@ -31,39 +31,62 @@ const DUE_AFTER_WORK: Duration = Duration::from_secs(3);
 const BYTES_PER_WORK_SECOND: u64 = 4 << 20;
 
 /// The body of a snapshot file.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Image<S> {
     pub epoch: u64,
     pub meta: SnapshotMeta,
     pub state: S,
 }
 
+/// It comes before the state, so that it can be read alone.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    epoch: u64,
+    meta: SnapshotMeta,
+}
+
+impl Header {
+    /// Checks the contents of the file at `path`. Returns its format and its encoded state too.
+    fn take<'a>(path: &Path, bytes: &'a [u8]) -> Result<(Self, u32, &'a [u8]), StorageError> {
+        let (format, body) = sealed::unseal(path, bytes)?;
+        let (header, state) = match format {
+            FORMAT => tailbound_codec::take(body).map_err(sealed::unreadable(path))?,
+            _ => tailbound_migration::server::snapshot_header(body)
+                .map_err(sealed::unreadable(path))?,
+        };
+        Ok((header, format, state))
+    }
+}
+
 impl Image<()> {
     /// Checks the contents of the file at `path`, and decodes all but the state.
     pub fn header(path: &Path, bytes: &[u8]) -> Result<Self, StorageError> {
-        sealed::decode(path, sealed::unseal(path, bytes)?.1)
+        let (Header { epoch, meta }, ..) = Header::take(path, bytes)?;
+        Ok(Self { epoch, meta, state: () })
     }
 }
 
 impl<S: StateMachine> Image<S> {
     /// Checks and decodes the contents of the file at `path`.
     pub fn decode(path: &Path, bytes: &[u8]) -> Result<Self, StorageError> {
-        let (format, body) = sealed::unseal(path, bytes)?;
-        let decode = || {
-            let (Image { epoch, meta, state: () }, state) = postcard::take_from_bytes(body)?;
-            let state = match format {
-                1 => S::decode_format_1(state),
-                _ => postcard::from_bytes(state),
-            };
-            Ok(Self { epoch, meta, state: state? })
+        let (Header { epoch, meta }, format, state) = Header::take(path, bytes)?;
+        let state: S = match format {
+            FORMAT => tailbound_codec::decode_whole(state).map_err(sealed::unreadable(path))?,
+            _ => S::decode_earlier(format, state).map_err(sealed::unreadable(path))?,
         };
-        decode().map_err(|error| sealed::unreadable(path, &error))
+        state.check_version().map_err(sealed::unreadable(path))?;
+        Ok(Self { epoch, meta, state })
     }
 }
 
 impl<S: Serialize> Image<S> {
+    fn encode(&self) -> Vec<u8> {
+        let header = Header { epoch: self.epoch, meta: self.meta.clone() };
+        tailbound_codec::append(&self.state, tailbound_codec::encode(&header))
+    }
+
     pub fn save(&self, path: &Path) -> Result<(), StorageError> {
-        let file = sealed::stage(path, self).and_then(|staged| sealed::publish(staged, path));
+        let file =
+            sealed::stage(path, &self.encode()).and_then(|staged| sealed::publish(staged, path));
         file.map(drop).map_err(StorageError::io(path))
     }
 
@@ -71,7 +94,7 @@ impl<S: Serialize> Image<S> {
     pub fn save_unnamed(&self, folder: &Path) -> Result<File, StorageError> {
         let write = || {
             let mut file = tempfile::tempfile_in(folder)?;
-            sealed::seal(&file, self)?;
+            sealed::seal(&file, &self.encode())?;
             file.rewind().map(|()| file)
         };
         write().map_err(StorageError::io(folder))
@@ -179,7 +202,7 @@ impl Snapshots {
     }
 
     pub fn write(&self, image: &Image<impl Serialize>) -> io::Result<SnapshotData> {
-        self.replace(&image.meta, sealed::stage(&self.path, image)?)
+        self.replace(&image.meta, sealed::stage(&self.path, &image.encode())?)
     }
 
     pub fn write_copy(&self, meta: &SnapshotMeta, bytes: &[u8]) -> io::Result<SnapshotData> {

@@ -64,7 +64,7 @@ async fn contents(Disk { record, mut log, snapshots }: Disk) -> Vec<u8> {
     let entries = log.try_get_log_entries(..).await.unwrap();
     log.close();
     let snapshot = snapshots.read(&snapshots.current().unwrap().1).unwrap();
-    postcard::to_stdvec(&(record, log.marks(), entries, snapshot)).unwrap()
+    tailbound_codec::encode(&(record, log.marks(), entries, snapshot))
 }
 
 #[tokio::test]

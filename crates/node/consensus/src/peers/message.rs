@@ -1,4 +1,4 @@
-//! What servers say to each other. A change here needs a new `WIRE_FORMAT`.
+//! What servers say to each other.
 
 use bytes::Bytes;
 use openraft::raft::{
@@ -76,6 +76,8 @@ pub(crate) struct Present {
     pub leads: bool,
     /// Whether it has caught up, and has room on its disk.
     pub could_lead: bool,
+    /// The latest cluster version that its program has.
+    pub version: u32,
 }
 
 /// [`AppendResult`], which has no serde of its own.

@@ -129,6 +129,7 @@ async fn present(replica: &Replica) -> Response {
             acquaintances: replica.acquaintances(),
             leads: session.raft.get().is_some_and(Raft::is_leader),
             could_lead: session.check_room().is_ok() && session.gate.lock().is_caught_up(),
+            version: tailbound_model::cluster_version::LATEST,
         })))
     };
     reply.await.unwrap_or_else(Response::Held)

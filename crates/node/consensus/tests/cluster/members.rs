@@ -96,3 +96,12 @@ async fn a_leader_that_shuts_down_names_its_successor() {
     cluster.start(leader).await;
     cluster.assert_everywhere(&["next"]).await;
 }
+
+#[tokio::test]
+async fn a_server_that_is_removed_as_soon_as_it_has_joined_stays_out() {
+    let cluster = Cluster::of(2).await;
+    let [leader, follower] = cluster.by_role().await;
+    cluster.running[&leader].remove(&name(follower)).await.unwrap();
+    cluster.await_hold(follower, Hold::Removed).await;
+    cluster.await_voters([leader]).await;
+}

@@ -9,7 +9,11 @@ use tailbound_isolation::Config;
 use tailbound_model::Resources;
 
 use super::*;
-use crate::{brake::Brake, freezer::Freezer, stand_by};
+use crate::{
+    brake::Brake,
+    freezer::{Freezer, Holds},
+    stand_by,
+};
 
 const BATCH: TaskKey = TaskKey { task: TaskId(1), job: JobId(7), committed: false };
 const SERVICE: TaskKey = TaskKey { task: TaskId(2), job: JobId(8), committed: true };
@@ -104,7 +108,7 @@ fn a_lock_that_names_no_process_of_the_job_is_found() {
 #[test]
 fn a_freeze_is_put_off_until_the_job_has_let_go_of_a_lock_that_is_waited_for() {
     let host = Host::with_a_service_that_waits("brake");
-    let (freezer, _) = Freezer::of(host.isolation.clone()).unwrap();
+    let (freezer, _) = Freezer::of(Holds::new(host.isolation.clone())).unwrap();
     let mut brake = Brake::new(host.isolation.batch_job(BATCH.job), &freezer);
     let mut finder = Finder::new(host.isolation.clone());
     eventually("the service to wait", || {

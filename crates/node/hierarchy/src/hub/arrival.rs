@@ -32,10 +32,13 @@ impl Shared {
                 Some((peer, progress))
             };
             let answers = join_all(self.peers().into_iter().map(ask)).await;
+            let all_answered = answers.iter().all(Option::is_some);
             let answers = Vec::from_iter(answers.into_iter().flatten());
             sleep(IN_FLIGHT).await;
             let ours = self.history.lock().progress();
-            if answers.is_empty() {
+            // Replicas that all began empty know nothing of what a silent one has.
+            let all_are_new = ours.is_newcomer && answers.iter().all(|(_, it)| it.is_newcomer);
+            if answers.is_empty() || all_are_new && !all_answered {
                 // It goes on asking, and meanwhile has only its own word for what it lacks.
                 let has_waited = clock::now().since(self.started) >= FIRST_COMPARISON;
                 self.arrived.store(has_waited && !self.history.lock().is_newcomer(), Relaxed);

@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Shared, peers::until_hang_up};
+use super::{Provisional, Shared, peers::until_hang_up};
 use crate::link::{Broken, every};
 
 /// Hosts keep their deltas until the next checkpoint, so this costs memory there and loses nothing.
@@ -25,6 +25,8 @@ const IDLE_TURNS: u64 = 6;
 /// A write that a reader asked for is followed by a rest this many times as long, for the log's sake.
 const REST_PER_WRITE: u32 = 3;
 const LONGEST_REST: Duration = Duration::from_millis(200);
+/// Late sketches wait for a write that has taken less than this. After that they are left to their hosts.
+const STALLED: Duration = Duration::from_secs(10);
 const COMPARE_INTERVAL: Duration = Duration::from_secs(600);
 /// Sooner, if a peer could not be asked.
 const COMPARE_RETRY: Duration = Duration::from_secs(20);
@@ -38,6 +40,8 @@ const ADOPTED_BYTES: usize = 4 << 20;
 pub(super) struct Rounds {
     begun: u64,
     ended: u64,
+    /// When the one that is under way began.
+    since: Option<Instant>,
 }
 
 type Fetched = (Tier, u64, Slice);
@@ -65,24 +69,50 @@ impl Shared {
     pub(super) async fn write_for_readers(self: Arc<Self>) {
         loop {
             self.write_now.notified().await;
-            self.rounds.send_modify(|rounds| rounds.begun += 1);
             let began = Instant::now();
+            self.rounds.send_modify(|it| (it.begun, it.since) = (it.begun + 1, Some(began)));
             self.write(false).await;
-            self.rounds.send_modify(|rounds| rounds.ended += 1);
+            self.rounds.send_modify(|it| (it.ended, it.since) = (it.ended + 1, None));
             sleep((began.elapsed() * REST_PER_WRITE).min(LONGEST_REST)).await;
         }
     }
 
-    /// Returns once no crash can take back what has been read of `seconds`, since their hosts may be
-    /// unable to send it again. A disk that fails, or takes longer than `patience`, is not waited for.
-    pub(super) async fn secure(&self, seconds: Range<u64>, patience: Duration) {
-        if self.unwritten.load(Relaxed) || !self.history.lock().has_news_in(seconds) {
-            return;
+    /// Succeeds once no crash can take back what has been read of `seconds`, since their hosts may be
+    /// unable to send it again. It fails at once if the disk has failed, or has stalled for `patience`.
+    pub(super) async fn secure(
+        self: &Arc<Self>,
+        seconds: Range<u64>,
+        patience: Duration,
+    ) -> Result<(), Provisional> {
+        let is_written = async {
+            // What was read may not be back in the history yet.
+            self.replayed().await;
+            if !self.aside(|hub| hub.history.lock().has_news_in(seconds)).await {
+                return true;
+            }
+            let mut rounds = self.rounds.subscribe();
+            let Rounds { begun, since, .. } = *rounds.borrow();
+            if self.unwritten.load(Relaxed) || since.is_some_and(|it| it.elapsed() > patience) {
+                return false;
+            }
+            self.write_now.notify_one();
+            drop(rounds.wait_for(|rounds| rounds.ended > begun).await);
+            !self.unwritten.load(Relaxed)
+        };
+        match timeout(patience, is_written).await {
+            Ok(true) => Ok(()),
+            Ok(false) | Err(_) => Err(Provisional::Unwritten),
         }
-        let mut rounds = self.rounds.subscribe();
-        let begun = rounds.borrow().begun;
-        self.write_now.notify_one();
-        drop(timeout(patience, rounds.wait_for(|rounds| rounds.ended > begun)).await);
+    }
+
+    /// Asks for a checkpoint now, unless the disk has failed or stalled. Returns whether it did.
+    pub(super) fn hasten_checkpoint(&self) -> bool {
+        let is_stalled = self.rounds.borrow().since.is_some_and(|it| it.elapsed() > STALLED);
+        let works = !is_stalled && !self.unwritten.load(Relaxed);
+        if works {
+            self.write_now.notify_one();
+        }
+        works
     }
 
     /// Takes a checkpoint and writes it, `even_if_idle`.
@@ -119,7 +149,8 @@ impl Shared {
         .await;
     }
 
-    /// Does what may take long, or wait for the disk, on a thread of its own.
+    /// Does what may take long, or wait for the disk or the history's lock, on a thread of its own. The
+    /// runtime's threads must stay free for beacons and digests.
     pub(super) async fn aside<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tailbound_feed::{Hearsay, Member, Opening};
+use tailbound_feed::{Hearsay, Member, Opening, SILENT_AFTER};
 use tailbound_model::HostName;
 use tailbound_transport::{Receiver, Role, Sender, clock, connect};
 use tokio::time::timeout;
@@ -13,6 +13,8 @@ use crate::link::{Broken, every};
 
 /// Two rounds fit between a host's being overdue and its being absent, even if a peer is dead.
 const INTERVAL: Duration = Duration::from_millis(400);
+/// In an overload all hosts are asked about, and their digests need the same lock.
+const HOSTS_PER_HOLD: usize = 512;
 
 impl Shared {
     pub(super) async fn ask_after_silent_hosts(self: Arc<Self>) {
@@ -23,11 +25,22 @@ impl Shared {
         }
     }
 
-    pub(super) async fn ask_peers_once(&self) {
+    pub(super) async fn consult_peers(&self) {
+        let (mut timer, began) = (every(INTERVAL), clock::now());
+        while clock::now().since(began) < SILENT_AFTER {
+            timer.tick().await;
+            if self.ask_peers_once().await {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether most replicas have answered, or there was nothing to ask.
+    async fn ask_peers_once(&self) -> bool {
         let asked = clock::now();
         let hosts = self.urgent.lock().tracker.hearing.overdue(asked);
         if hosts.is_empty() {
-            return;
+            return true;
         }
         let ask = |peer| timeout(INTERVAL, self.ask_silences(peer, &hosts));
         let mut answers: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
@@ -35,14 +48,17 @@ impl Shared {
         while let Some(answer) = answers.next().await {
             let Ok(Ok(silences)) = answer else { continue };
             wanted = wanted.saturating_sub(1);
-            let hearing = &mut self.urgent.lock().tracker.hearing;
-            for (host, silence) in hosts.iter().zip(silences) {
-                silence.into_iter().for_each(|it| hearing.handle_hearsay(asked, host, it));
+            for (hosts, told) in hosts.chunks(HOSTS_PER_HOLD).zip(silences.chunks(HOSTS_PER_HOLD)) {
+                let hearing = &mut self.urgent.lock().tracker.hearing;
+                for (host, silence) in hosts.iter().zip(told) {
+                    silence.iter().for_each(|it| hearing.handle_hearsay(asked, host, *it));
+                }
             }
         }
         if wanted == 0 {
             self.urgent.lock().tracker.hearing.handle_consulted(asked, &hosts);
         }
+        wanted == 0
     }
 
     async fn ask_silences(
@@ -61,10 +77,11 @@ impl Shared {
         mut sender: Sender,
         receiver: Receiver,
     ) -> Broken {
-        let silences: Vec<_> = {
+        let mut silences = Vec::new();
+        for hosts in hosts.chunks(HOSTS_PER_HOLD) {
             let (tracker, now) = (&self.urgent.lock().tracker, clock::now());
-            hosts.iter().map(|host| tracker.hearsay(now, host)).collect()
-        };
+            silences.extend(hosts.iter().map(|host| tracker.hearsay(now, host)));
+        }
         timeout(INTERVAL, sender.send(&silences)).await??;
         until_hang_up(receiver).await
     }

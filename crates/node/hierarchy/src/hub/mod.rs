@@ -6,13 +6,16 @@
 mod arrival;
 mod disk;
 mod hearsay;
+mod hosts;
 mod logs;
 mod peers;
+mod queries;
 mod refill;
+mod sketches;
 mod tasks;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::HashMap,
     ops::Range,
     sync::{
         Arc,
@@ -21,32 +24,31 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tailbound_archive::Archive;
 use tailbound_feed::{
-    Account, Beacon, Cell, Down, Excerpt, FleetClock, History, HistoryCounts, LinkId, Measured,
-    Member, Named, Progress, Reading, Request, Service, Spell, ToHost, Tracker, Window,
-    WindowQuery,
+    Beacon, Cell, Down, Excerpt, FleetClock, History, HistoryCounts, LinkId, Measured, Member,
+    Progress, Reading, Request, Service, ToHost, Tracker,
 };
-use tailbound_model::{HostName, Incarnation, JobId, JobName, Mono, UnixMillis};
+use tailbound_model::{HostName, Incarnation, JobId, JobKey, Mono, UnixMillis};
 use tailbound_transport::{Identity, Listener, Role, clock};
-use tailbound_wire::{Absences, Assignment};
+use tailbound_wire::{Absences, Assignment, CallReport};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::logs::LogError;
+pub use self::{logs::AskError, queries::Provisional};
 use crate::{
     link::{Outlet, read_clocks},
     pieces::Outgoing,
+    seal::Sealer,
 };
 
 /// A few from each host of the largest cell. Hosts repeat what is dropped.
 const EVENT_QUEUE: usize = 65_536;
+/// About a second of a hundred relays' merged reports.
+const CALLS_QUEUE: usize = 1024;
 /// Relays attach to a server that has started within this time.
 const CLOCKS_AWAITED: Duration = Duration::from_secs(4);
-
-/// The most that a stalled disk adds to a query.
-const DISK_AWAITED: Duration = Duration::from_secs(1);
 
 /// What hosts tell the server.
 #[derive(Debug)]
@@ -55,6 +57,8 @@ pub struct HubEvents {
     pub requests: mpsc::Receiver<Request>,
     /// Digests, on every replica.
     pub digests: mpsc::Receiver<Measured>,
+    /// Routers' reports, on every replica, each with about when it was made.
+    pub calls: mpsc::Receiver<(CallReport, Mono)>,
 }
 
 /// Figures about a [`Hub`], for metrics.
@@ -93,6 +97,7 @@ struct Urgent {
 #[derive(Debug)]
 struct Shared {
     identity: Identity,
+    sealer: Sealer,
     replica: Incarnation,
     urgent: Mutex<Urgent>,
     history: Mutex<History>,
@@ -121,8 +126,10 @@ struct Shared {
     peer_beacons: Mutex<Vec<Beacon>>,
     log_queries: Mutex<logs::Queries>,
     transfers: Mutex<Outgoing>,
+    listings: crate::listings::Publisher,
     requests: mpsc::Sender<Request>,
     digests: mpsc::Sender<Measured>,
+    calls: mpsc::Sender<(CallReport, Mono)>,
     dropped: AtomicU64,
 }
 
@@ -140,7 +147,9 @@ impl Hub {
         });
         let (replica, (now, own)) = (Incarnation(rand::random()), read_clocks());
         let (requests, digests) = (mpsc::channel(EVENT_QUEUE), mpsc::channel(EVENT_QUEUE));
+        let calls = mpsc::channel(CALLS_QUEUE);
         let shared = Arc::new(Shared {
+            sealer: Sealer::new(identity.clone()),
             identity,
             replica,
             urgent: Mutex::new(Urgent {
@@ -167,12 +176,14 @@ impl Hub {
             peer_beacons: Mutex::default(),
             log_queries: Mutex::default(),
             transfers: Mutex::default(),
+            listings: Default::default(),
             requests: requests.0,
             digests: digests.0,
+            calls: calls.0,
             dropped: AtomicU64::new(0),
         });
         let task = AbortOnDropHandle::new(tokio::spawn(shared.clone().run(listener)));
-        let events = HubEvents { requests: requests.1, digests: digests.1 };
+        let events = HubEvents { requests: requests.1, digests: digests.1, calls: calls.1 };
         (Self { shared, _task: Arc::new(task) }, events)
     }
 
@@ -193,10 +204,44 @@ impl Hub {
         self.shared.at_tracker(|tracker| tracker.publish(clock::now(), host, assignment));
     }
 
+    /// Changes what was published for a host, and returns whether that was the amendment's base.
+    pub fn amend(&self, host: &HostName, amendment: tailbound_wire::Amendment) -> bool {
+        self.shared.at_tracker(|tracker| tracker.amend(clock::now(), host, amendment))
+    }
+
+    /// The jobs that some host calls, and whether anything has been published of each.
+    pub fn wanted_jobs(&self) -> Vec<(JobKey, bool)> {
+        self.shared.listings.wanted()
+    }
+
+    /// Waits until a relay has said which jobs it wants.
+    pub async fn wants_changed(&self) {
+        self.shared.listings.asked.notified().await;
+    }
+
+    /// Sets a job's endpoints. Only a leader may call it.
+    pub fn publish_callee(
+        &self,
+        job: &JobKey,
+        stamp: crate::Stamp,
+        callee: tailbound_wire::Callee,
+    ) -> anyhow::Result<()> {
+        self.shared.listings.publish(&self.shared.identity, (job, stamp, callee))
+    }
+
+    /// Sends the relays what they want and lack of those.
+    pub fn send_callees(&self) {
+        self.shared.listings.send(|id, update| {
+            let (urgent, weight) = (self.shared.urgent.lock(), 1 + update.size() / 8);
+            urgent.relays.get(&id).is_some_and(|relay| relay.push(Down::Listing(update), weight))
+        })
+    }
+
     /// Drops a host that the ledger has forgotten. Call it on every replica.
     pub fn forget(&self, host: &HostName) {
         self.shared.at_tracker(|tracker| tracker.forget(host));
         self.shared.history.lock().forget(host);
+        self.shared.sealer.forget(host);
     }
 
     /// Has a host of the ledger's count as absent even if this replica never hears it.
@@ -215,9 +260,10 @@ impl Hub {
         tracker.is_leading() && tracker.hearing.is_deaf(clock::now())
     }
 
-    /// Asks the other replicas now about the hosts that this one does not hear. It takes at most 0.4 s.
-    pub async fn ask_peers(&self) {
-        self.shared.ask_peers_once().await;
+    /// Returns once this replica's verdicts on hosts rest on news: most replicas have said whom they hear,
+    /// or it has itself listened for as long as a working host can be silent.
+    pub async fn consult_peers(&self) {
+        self.shared.consult_peers().await;
     }
 
     /// The hosts that this replica does not hear. It looks at every host.
@@ -248,17 +294,9 @@ impl Hub {
             .at_tracker(|tracker| tracker.send(host, Some(incarnation), ToHost::Refused(reason)));
     }
 
-    /// Returns once a server that has just started holds all the history that its peers can give it.
-    pub async fn caught_up(&self) {
-        drop(self.shared.caught_up.subscribe().wait_for(|caught_up| *caught_up).await);
-        while self.shared.history.lock().is_replaying() {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    }
-
     /// Whether other servers may have history that this one's disk lacks, since it started not long ago.
     pub fn is_copying_history(&self) -> bool {
-        !self.shared.arrived.load(Relaxed) && !self.shared.peers().is_empty()
+        self.shared.is_copying()
     }
 
     /// Returns once [`Hub::is_copying_history`] is false.
@@ -266,41 +304,6 @@ impl Hub {
         while self.is_copying_history() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
-    }
-
-    /// A job's windows of `step` seconds, from fleet second `from` up to but not including `to`.
-    /// Windows in which the job had no tasks are left out. Where this server lacks some hosts' spans,
-    /// it gives the fullest window that any peer in reach has.
-    pub async fn latency(&self, query: WindowQuery) -> Vec<Window> {
-        let seconds = query.from..query.to;
-        let windows = self.shared.fullest_windows(query).await;
-        self.secure(seconds).await;
-        windows
-    }
-
-    /// Puts on the disk what has been read of `seconds`. Call it before showing an account.
-    pub async fn secure(&self, seconds: Range<u64>) {
-        self.shared.secure(seconds, DISK_AWAITED).await;
-    }
-
-    /// Every promise, or `only` one, and all batch work over `seconds`, as this server has them. It waits for the disk.
-    pub fn account(
-        &self,
-        seconds: Range<u64>,
-        only: Option<&JobName>,
-        started: &BTreeMap<JobId, Vec<u64>>,
-    ) -> Account {
-        self.shared.read(seconds.clone(), None).account(
-            seconds,
-            only,
-            started,
-            &self.shared.archive.view(),
-        )
-    }
-
-    /// Each promise's spells of bad seconds from `from` on, which is within the last hour.
-    pub fn spells(&self, from: u64) -> Vec<(Named, Vec<Spell>)> {
-        self.shared.read(from..u64::MAX, None).spells()
     }
 
     /// Writes what the disk lacks of the history. Call it before the server stops.
@@ -316,9 +319,30 @@ impl Hub {
     ) {
         let Some(second) = self.shared.trusted_second() else { return };
         let services = Vec::from_iter(services);
-        let mut history = self.shared.history.lock();
-        history.handle_ledger(second, hosts);
+        // The ledger is read with the history's lock free.
+        let mut hosts = Vec::from_iter(hosts);
+        let history = self.shared.history.lock();
+        hosts.retain(|(host, _)| history.is_overdue(second, host));
+        drop(history);
+        let read = |(host, jobs)| (host, Vec::from_iter(jobs).into_iter());
+        let hosts = Vec::from_iter(hosts.into_iter().map(read));
+        let Some((mut history, second)) = self.shared.present_history() else { return };
+        history.handle_ledger(second, hosts.into_iter());
         history.handle_services(second, services.into_iter());
+    }
+
+    /// See [`History::handle_unreached`].
+    pub fn note_unreached(&self, jobs: Vec<JobId>) {
+        if let Some(second) = self.shared.trusted_second().filter(|_| !jobs.is_empty()) {
+            self.shared.history.lock().handle_unreached(second, jobs.into_iter());
+        }
+    }
+
+    /// See [`History::handle_started`]. It reads `hosts` only for a while after a stop or a pause.
+    pub fn expect_since<'a>(&self, hosts: impl Iterator<Item = (&'a HostName, Vec<(JobId, u64)>)>) {
+        if self.shared.history.lock().has_just_missed_seconds() {
+            hosts.for_each(|(host, tasks)| self.shared.history.lock().handle_started(host, tasks));
+        }
     }
 
     /// Every job's requests from fleet second `from` up to `to`, which are among the newest.
@@ -386,6 +410,13 @@ impl Shared {
         let (clock, now) = (self.clock.lock(), clock::now());
         let has_waited = !self.resumed || now.since(self.started) >= CLOCKS_AWAITED;
         Some(clock.agreed().or(has_waited.then(|| clock.time()))?.second(now))
+    }
+
+    /// The history, and the second in which it was locked. It would take one that was read before a long
+    /// wait for a step back of fleet time, and expect again the seconds that hosts had closed meanwhile.
+    fn present_history(&self) -> Option<(MutexGuard<'_, History>, u64)> {
+        let history = self.history.lock();
+        Some((history, self.trusted_second()?))
     }
 
     fn second(&self) -> u64 {

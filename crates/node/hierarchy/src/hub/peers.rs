@@ -1,4 +1,4 @@
-//! Asks the other replicas for windows that this one knows to be short.
+//! Asks the other replicas for windows that this one knows to be short, and for their accounts.
 //!
 //! Resends and copies make every history whole in the end. This covers the seconds until then.
 
@@ -9,11 +9,12 @@ use std::{
     time::Duration,
 };
 
-use tailbound_feed::{Member, Opening, Window, WindowQuery};
+use serde::de::DeserializeOwned;
+use tailbound_feed::{Account, AccountQuery, Member, Opening, Window, WindowQuery};
 use tailbound_transport::{Receiver, Role, Sender, clock, connect};
 use tokio::{task::JoinSet, time::timeout};
 
-use super::Shared;
+use super::{Provisional, Shared, queries::was_read};
 use crate::link::Broken;
 
 /// What a peer that is paused or cut off adds to a query for short windows.
@@ -22,19 +23,28 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 const SETTLING: Duration = Duration::from_secs(6);
 
 impl Shared {
-    pub(super) async fn fullest_windows(self: &Arc<Self>, query: WindowQuery) -> Vec<Window> {
-        let (mut windows, short) = self.own_windows(query.clone()).await;
+    /// A peer answers only with settled windows, so its answer makes up for a history that this one lacks.
+    pub(super) async fn fullest_windows(
+        self: &Arc<Self>,
+        query: WindowQuery,
+    ) -> (Vec<Window>, Result<(), Provisional>) {
+        let (mut windows, short, mut whole) = self.own_windows(query.clone()).await;
         let was_behind =
             self.found_behind.lock().is_some_and(|at| clock::now().since(at) < SETTLING);
-        if !short && !was_behind {
-            return windows;
+        if !short && !was_behind && whole.is_ok() {
+            return (windows, whole);
         }
         let count = |window: &Window| (window.start, window.sketch.count());
         let lacking: BTreeMap<_, _> = windows.iter().filter(|it| it.short).map(count).collect();
-        let ask = |peer| timeout(PEER_TIMEOUT, self.clone().ask_peer(peer, query.clone()));
+        let ask = |peer| {
+            timeout(PEER_TIMEOUT, self.clone().ask_peer(peer, Opening::Windows(query.clone())))
+        };
         let mut answers: JoinSet<_> = self.peers().into_iter().map(ask).collect();
         while let Some(answer) = answers.join_next().await {
-            if let Ok(Ok(Ok(theirs))) = answer {
+            if let Ok(Ok(Ok(mut theirs))) = answer {
+                if std::mem::replace(&mut whole, Ok(())).is_err() {
+                    std::mem::swap(&mut windows, &mut theirs);
+                }
                 Window::keep_fullest(&mut windows, theirs);
             }
         }
@@ -42,30 +52,67 @@ impl Shared {
         if windows.iter().map(count).any(is_fuller) {
             *self.found_behind.lock() = Some(clock::now());
         }
-        windows
+        (windows, whole)
     }
 
-    /// With whether they may lack any host's part.
-    async fn own_windows(self: &Arc<Self>, query: WindowQuery) -> (Vec<Window>, bool) {
+    /// With whether they may lack any host's part, and whether this replica had the history to answer from.
+    async fn own_windows(
+        self: &Arc<Self>,
+        query: WindowQuery,
+    ) -> (Vec<Window>, bool, Result<(), Provisional>) {
         self.aside(move |hub| {
+            let has_history = hub.has_history();
             let (reading, shelf) =
                 (hub.read(query.from..query.to, Some(query.job)), hub.archive.view());
             let windows = reading.windows(&query, &shelf);
-            let doubtful = shelf.has_failed() || !hub.compared.load(Relaxed);
+            let doubtful = !hub.compared.load(Relaxed) && reading.is_shelved(query.from);
             let short = windows.iter().any(|window| window.short);
-            (windows, short || doubtful && reading.is_shelved(query.from))
+            (windows, short || doubtful, has_history.and(was_read(&reading, &shelf, query.from)))
         })
         .await
     }
 
-    async fn ask_peer(
+    /// Nothing shows that batch work is missing from an account, so the peers are always asked.
+    pub(super) async fn add_peers_accounts(
+        self: &Arc<Self>,
+        account: &mut Account,
+        mut query: AccountQuery,
+        took: Duration,
+    ) {
+        query.seconds.end = query.seconds.end.min(account.seconds.end);
+        let (patience, from) = (PEER_TIMEOUT + 2 * took, query.seconds.start);
+        let ask =
+            |peer| timeout(patience, self.clone().ask_peer(peer, Opening::Account(query.clone())));
+        let mut answers: JoinSet<_> = self.peers().into_iter().map(ask).collect();
+        while let Some(answer) = answers.join_next().await {
+            if let Ok(Ok(Ok(theirs))) = answer {
+                account.keep_fullest(theirs, from);
+            }
+        }
+    }
+
+    async fn ask_peer<T: DeserializeOwned>(
         self: Arc<Self>,
         peer: Member,
-        query: WindowQuery,
-    ) -> io::Result<Vec<Window>> {
+        question: Opening,
+    ) -> io::Result<T> {
         let mut connection = connect(peer.address, &self.identity, &[Role::Server]).await?;
-        connection.send(&Opening::Windows(query)).await?;
+        connection.send(&question).await?;
         connection.recv().await
+    }
+
+    pub(super) async fn send_account(
+        self: &Arc<Self>,
+        query: AccountQuery,
+        mut sender: Sender,
+        receiver: Receiver,
+    ) -> Broken {
+        self.has_history().map_err(io::Error::other)?;
+        let seconds = query.seconds.clone();
+        let (account, was_read) = self.aside(move |hub| hub.account(&query)).await;
+        was_read.and(self.secure(seconds, PEER_TIMEOUT).await).map_err(io::Error::other)?;
+        timeout(PEER_TIMEOUT, sender.send(&account)).await??;
+        until_hang_up(receiver).await
     }
 
     pub(super) async fn send_windows(
@@ -75,8 +122,9 @@ impl Shared {
         receiver: Receiver,
     ) -> Broken {
         let seconds = query.from..query.to;
-        let (windows, _) = self.own_windows(query).await;
-        self.secure(seconds, PEER_TIMEOUT * 3 / 5).await;
+        let (windows, _, whole) = self.own_windows(query).await;
+        whole.map_err(io::Error::other)?;
+        self.secure(seconds, PEER_TIMEOUT).await.map_err(io::Error::other)?;
         timeout(PEER_TIMEOUT, sender.send(&windows)).await??;
         until_hang_up(receiver).await
     }

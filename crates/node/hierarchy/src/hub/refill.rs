@@ -23,7 +23,8 @@ impl Shared {
         let (started, mut timer) = (clock::now(), every(CHECK_INTERVAL));
         loop {
             timer.tick().await;
-            let Some(peer) = self.history.lock().poll_refill(clock::now()) else {
+            let Some(peer) = self.aside(|hub| hub.history.lock().poll_refill(clock::now())).await
+            else {
                 if clock::now().since(started) >= FIRST_COMPARISON {
                     self.caught_up.send_replace(true);
                 }
@@ -32,7 +33,7 @@ impl Shared {
             sleep(CATCH_UP).await;
             let copy = self.fetch_history(&peer).await;
             let failure = copy.as_ref().err().map(io::Error::to_string);
-            let replaced = self.history.lock().finish_refill(copy.ok());
+            let replaced = self.aside(|hub| hub.adopt_history(copy.ok())).await;
             match (failure, &replaced) {
                 (Some(error), _) => {
                     tracing::warn!("cannot copy the latency history of {peer}: {error}")
@@ -44,6 +45,12 @@ impl Shared {
             }
             tokio::task::spawn_blocking(|| drop(replaced));
         }
+    }
+
+    fn adopt_history(&self, mut copy: Option<Snapshot>) -> Option<Snapshot> {
+        let mut joiner = self.history.lock().joiner();
+        copy.iter_mut().for_each(|copy| joiner.prepare(copy));
+        self.history.lock().finish_refill(copy)
     }
 
     async fn fetch_history(&self, peer: &HostName) -> io::Result<Snapshot> {

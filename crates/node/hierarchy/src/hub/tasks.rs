@@ -3,10 +3,9 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use tailbound_feed::{
-    BEACON_INTERVAL, Beacon, Channel, Down, FromHost, LinkId, Opening, ToHost, TrackerEvent, Up,
-};
-use tailbound_transport::{Connection, Listener, Receiver, Role, clock};
+use tailbound_feed::{BEACON_INTERVAL, Beacon, Channel, Down, LinkId, Opening, ToHost, Topic, Up};
+use tailbound_model::MAX_MEASUREMENT_AGE;
+use tailbound_transport::{Connection, Listener, Receiver, Role, Sender, clock, decode_frame};
 use tokio::task::JoinSet;
 
 use super::Shared;
@@ -22,6 +21,16 @@ const BEACONS_PER_MEMBER_LIST: u64 = 5;
 const BEACONS_PER_SWEEP: u64 = 1200;
 /// Adds to the time from a service-wide breach to its floor.
 const SETTLE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Relays pass most of a host's messages on unread. One that is malformed, or that names another host
+/// inside, gives `None`: it must not cost the relay its connection.
+pub(super) fn open(frame: &[u8]) -> tailbound_codec::Result<Option<Up>> {
+    match decode_frame(frame) {
+        Ok(ref up @ Up::Host(ref host, ..)) if !up.speaks_only_for(host) => Ok(None),
+        Err(tailbound_codec::Error::Malformed(_)) if Topic::of(frame).is_some() => Ok(None),
+        other => other.map(Some),
+    }
+}
 
 impl Shared {
     pub(super) async fn run(self: Arc<Self>, mut listener: Listener) {
@@ -41,6 +50,7 @@ impl Shared {
                 let Err(error) = hub.converse(id, connection).await;
                 tracing::debug!("{peer} left: {error}");
                 hub.urgent.lock().relays.remove(&id);
+                hub.listings.handle_wants(id, Default::default());
             });
             while tasks.try_join_next().is_some() {}
         }
@@ -65,11 +75,16 @@ impl Shared {
             (Role::Server, Opening::Windows(query)) => {
                 return self.send_windows(query, sender, receiver).await;
             }
+            (Role::Server, Opening::Account(query)) => {
+                return self.send_account(query, sender, receiver).await;
+            }
             (_, opening) => return Err(io::Error::other(format!("it may not open {opening:?}"))),
         };
+        let queue =
+            |sender: &mut Sender, down| self.pack(down)?.map_or(Ok(()), |down| sender.queue(&down));
         tokio::select! {
             biased;
-            broken = outlet.drain_through(&mut sender, SHARED_LINGER, |down| self.pack(down)) => broken,
+            broken = outlet.drain(&mut sender, SHARED_LINGER, queue) => broken,
             broken = self.receive(id, &mut receiver, &outlet) => broken,
             broken = revocations => broken,
         }
@@ -81,7 +96,7 @@ impl Shared {
             Down::Host(host, start, message @ (ToHost::Assignment(_) | ToHost::Diff(_))) => {
                 (host, start, message)
             }
-            other => return seal::seal(&self.identity, other).map(Some),
+            other => return self.sealer.seal(other).map(Some),
         };
         let is_repeat = matches!(message, ToHost::Assignment(_))
             && self.transfers.lock().is_sending(&host, start);
@@ -96,62 +111,67 @@ impl Shared {
             Next::Piece(piece) => seal::encode(&ToHost::Piece(piece))?,
             Next::Nothing => return Ok(None),
         };
-        seal::seal_encoded(&self.identity, host, start, body).map(Some)
+        self.sealer.seal_encoded(host, start, &body).map(Some)
     }
 
-    async fn receive(&self, id: LinkId, receiver: &mut Receiver, back: &Outlet<Down>) -> Broken {
+    async fn receive(
+        self: &Arc<Self>,
+        id: LinkId,
+        receiver: &mut Receiver,
+        back: &Outlet<Down>,
+    ) -> Broken {
+        let mut next = None;
         loop {
-            match receiver.recv().await? {
-                Up::Host(host, start, FromHost::Received(at)) => {
-                    let next = self.transfers.lock().handle_received(clock::now(), &host, at);
-                    if let Some(piece) = next {
-                        self.count_drop(
-                            back.push(Down::Host(host, start, ToHost::Piece(piece)), 1),
-                        );
-                    }
-                }
-                Up::Host(host, incarnation, message) => {
-                    if let FromHost::Challenge(challenge) = message {
-                        let signed = self.identity.attest(challenge).map_err(io::Error::other)?;
-                        let answer = ToHost::Attestation(challenge, signed);
-                        self.count_drop(
-                            back.push(Down::Host(host.clone(), incarnation, answer), 2),
-                        );
-                    }
-                    let (now, sender) = (clock::now(), (host, incarnation));
-                    let event =
-                        self.at_tracker(|tracker| tracker.handle_host(now, id, sender, message));
-                    self.count_drop(match event {
-                        Some(TrackerEvent::Request(one)) => self.requests.try_send(one).is_ok(),
-                        Some(TrackerEvent::Measured(one)) => self.digests.try_send(one).is_ok(),
-                        None => true,
-                    });
+            if next.is_none() {
+                next = receiver.recv_by(open).await?;
+            }
+            let Some(up) = next.take() else {
+                self.count_drop(false);
+                continue;
+            };
+            match up {
+                Up::Host(host, start, message) => {
+                    next = self.hear((host, start, message), (id, receiver), back).await?;
                 }
                 Up::Bundle(bundle) | Up::Resent(_, bundle) => {
-                    if let Some(second) = self.trusted_second() {
-                        let receipts = self.history.lock().handle_bundle(second, bundle);
-                        receipts.into_iter().for_each(|one| self.count_drop(back.push(one, 1)));
-                    }
+                    let bundles;
+                    (bundles, next) = super::sketches::gather(bundle, receiver)?;
+                    self.count(bundles, back).await;
                 }
-                Up::Logs { host, query, answer, .. } => {
-                    self.log_queries.lock().handle_answer(&(host, query), answer);
+                Up::Answer { host, query, answer, .. } => {
+                    self.log_queries.lock().handle_answer(&(host, query), &answer);
+                }
+                Up::Summary(signed) => {
+                    self.identity.learn_summary(signed).map_err(std::io::Error::other)?
                 }
                 Up::Register(signed) => crate::revoked::learn(&self.identity, signed)?,
+                Up::Calls(second, calls) => {
+                    // The clocks may be most of a second apart.
+                    let age =
+                        Duration::from_secs(self.second().saturating_sub(second).saturating_sub(1));
+                    if age < MAX_MEASUREMENT_AGE {
+                        self.count_drop(self.calls.try_send((calls, clock::now() - age)).is_ok());
+                    }
+                }
+                Up::Probe(probe) => self.count_drop(back.push(Down::Probe(probe), 1)),
+                Up::Wants(wants) => self.listings.handle_wants(id, wants),
+                Up::MoreWants(wants) => self.listings.handle_more_wants(id, wants),
                 Up::Alive(relay) => {
                     self.urgent.lock().tracker.hearing.handle_relay(clock::now(), relay, None)
                 }
-                Up::Beacons(beacons) => {
-                    let (now, own) = read_clocks();
-                    let echo =
-                        beacons.iter().find(|it| it.replica == self.replica).map(|it| it.sent);
-                    self.urgent.lock().tracker.hearing.handle_relay(now, id, echo);
-                    self.clock.lock().handle_relayed(now, own, self.replica, &beacons);
-                    self.peer_beacons.lock().clone_from(&beacons);
-                }
+                Up::Beacons(beacons) => self.handle_beacons(id, beacons),
             }
             // Frames that are already buffered never wait, so nothing else would let others run.
             tokio::task::consume_budget().await;
         }
+    }
+
+    fn handle_beacons(&self, id: LinkId, beacons: Vec<Beacon>) {
+        let (now, own) = read_clocks();
+        let echo = beacons.iter().find(|it| it.replica == self.replica).map(|it| it.sent);
+        self.urgent.lock().tracker.hearing.handle_relay(now, id, echo);
+        self.clock.lock().handle_relayed(now, own, self.replica, &beacons);
+        *self.peer_beacons.lock() = beacons;
     }
 
     async fn send_beacons(self: Arc<Self>) {
@@ -159,12 +179,15 @@ impl Shared {
         for round in 0u64.. {
             timer.tick().await;
             let mut urgent = self.urgent.lock();
+            // Its echoes must have arrived before the clocks are read.
+            let timing = self.clock.lock().timing();
             let (now, own) = read_clocks();
             let beacons = vec![Beacon {
                 name: self.identity.name().clone(),
                 replica: self.replica,
                 sent: now,
                 wall: own.millis(now),
+                timing,
                 leading: urgent.tracker.is_leading(),
                 servers: urgent.members.len(),
                 progress: urgent.progress,
@@ -187,13 +210,12 @@ impl Shared {
         let mut timer = every(SETTLE_INTERVAL);
         loop {
             timer.tick().await;
-            let Some(second) = self.trusted_second() else { continue };
-            let peers = std::mem::take(&mut *self.peer_beacons.lock());
-            let (orders, progress) = {
-                let mut history = self.history.lock();
-                history.handle_beacons(&peers);
-                (history.poll(second), history.progress())
-            };
+            let polled = self.aside(|hub| {
+                let (mut history, second) = hub.present_history()?;
+                history.handle_beacons(&std::mem::take(&mut *hub.peer_beacons.lock()));
+                Some((history.poll(second), history.progress()))
+            });
+            let Some((orders, progress)) = polled.await else { continue };
             self.urgent.lock().progress = progress;
             for (host, order) in orders {
                 self.at_tracker(|tracker| tracker.send(&host, None, ToHost::Floor(order)));

@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(value_delimiter = ',', value_parser = parse_address, conflicts_with = "server")]
     parent: Vec<String>,
 
-    /// Turn away hosts beyond this many, which then try their other relays. 10,000 take two cores
+    /// Turn away hosts beyond this many, which then try their other relays. 10,000 take three cores
     #[arg(long, value_name = "N", env = "TAILBOUND_MAX_HOSTS", default_value = "10000")]
     max_hosts: NonZeroUsize,
 
@@ -39,16 +39,17 @@ pub struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     daemon::raise_file_limit()?;
+    let shared = daemon::runtime("relay-up")?;
     daemon::runtime("relay")?.block_on(async {
         let stop = daemon::stop_signal()?;
         tokio::select! {
-            result = serve(args) => result,
+            result = serve(args, shared.handle()) => result,
             () = stop => Ok(()),
         }
     })
 }
 
-async fn serve(args: Args) -> Result<()> {
+async fn serve(args: Args, shared: &tokio::runtime::Handle) -> Result<()> {
     let node = args.node.enrol(Role::Relay).await?;
     tokio::spawn(node.identity.keep_registers(&node.dir));
     for register in node.identity.registers() {
@@ -67,6 +68,6 @@ async fn serve(args: Args) -> Result<()> {
         true => Above::Servers(args.server),
         false => Above::Relays(args.parent),
     };
-    relay.serve(listener, above).await;
+    relay.serve_apart(listener, above, shared).await;
     Ok(())
 }

@@ -16,6 +16,7 @@ pub(super) struct Metrics {
     pub sketches_out: Counter,
     pub resent: Counter,
     pub dropped: Counter,
+    pub overloaded: Counter,
     pub turned_away: Counter,
     pub impersonations: Counter,
 }
@@ -30,6 +31,11 @@ impl Relay {
             ("sketches_sent", "Merged sketches sent up", &metrics.sketches_out),
             ("resent_deltas", "Deltas that a host had to send again", &metrics.resent),
             ("dropped_messages", "Messages that found a queue full", &metrics.dropped),
+            (
+                "overloaded_seconds",
+                "Seconds in which it or its parents fell behind",
+                &metrics.overloaded,
+            ),
             ("hosts_turned_away", "Hosts that found the relay full", &metrics.turned_away),
             ("impersonations", "Hosts cut off for speaking for another", &metrics.impersonations),
         ] {
@@ -41,11 +47,18 @@ impl Relay {
         let below = self.below.lock();
         for (name, help, value) in [
             ("children", "Hosts and relays attached", below.outlets.len()),
-            ("hosts", "Hosts heard from in the last minute, at any depth", below.router.hosts()),
+            ("hosts", "Hosts attached, at any depth", below.router.load().hosts as usize),
             ("parents", "Servers or relays that it sends to", parents),
             ("servers", "Servers whose beacons reach it", below.router.beacons(now).len()),
         ] {
             registry.register(name, help, ConstGauge::new(value as i64));
+        }
+        if let Some(limit) = below.router.load().limit.map(f64::from) {
+            registry.register(
+                "sketch_limit",
+                "Deltas a second that each host may send",
+                ConstGauge::new(limit),
+            );
         }
         drop(below);
 

@@ -98,7 +98,7 @@ fn attributes_name_a_request_and_say_that_it_failed_in_either_encoding() {
         let mut batch = Batch::default();
         super::spans(encoding, &body, |span| batch.add(&filter, span)).unwrap();
         let counted = batch.requests.iter().filter(|span| span.role == crate::Role::Served);
-        assert!(counted.map(|span| span.failed).eq([true, false, true, true, false]));
+        assert!(counted.map(|span| span.has_failed()).eq([true, false, true, true, false]));
     }
 }
 

@@ -1,16 +1,17 @@
 //! Passing telemetry on to the user's collector.
 //!
-//! An export is acknowledged only once it has a place in the bounded queue, and is either on the disk
-//! or with the collector, whichever comes first. It keeps that place and its file until the collector
+//! An export is acknowledged only once it has a place in the bounded queue, and is either synced to the disk
+//! or with the collector, whichever comes first. It keeps that place and its record until the collector
 //! has taken it, or has refused it for good. So the next agent finds all that this one still owed.
 
 mod answer;
 mod args;
+mod segment;
 mod share;
 mod spool;
 
 use std::{
-    fs, io,
+    io,
     sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::Duration,
@@ -25,11 +26,12 @@ use memchr::memmem;
 use parking_lot::Mutex;
 pub use share::TraceShare;
 pub use spool::Spool;
+use spool::Spooler;
 use tailbound_model::Mono;
 use tailbound_transport::{clock, https};
 use tokio::{
     runtime,
-    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    sync::{Semaphore, oneshot},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -64,9 +66,6 @@ const POST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait before a retry doubles from the first of these to the second.
 const RETRY_WAITS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
 
-/// So that a stalled disk holds few threads.
-const CONCURRENT_FILES: usize = 4;
-
 /// How long an answer waits for the disk or the collector. An SDK holds its later spans back meanwhile,
 /// and gives up on an export after 10 s.
 const SPAN_PATIENCE: Duration = Duration::from_millis(100);
@@ -88,8 +87,7 @@ pub(crate) struct Forwarder {
     queued_bytes: Held,
     deliveries: TaskTracker,
     leaving: CancellationToken,
-    spool: Option<Spool>,
-    files: Arc<Semaphore>,
+    spooler: Option<Arc<Spooler>>,
     runtime: runtime::Handle,
     _stop: oneshot::Sender<()>,
 }
@@ -102,7 +100,7 @@ pub(crate) struct Queued {
 }
 
 impl Queued {
-    /// Succeeds once the export would outlive the agent. Logs and metrics that fail are left to their
+    /// Succeeds once the export would outlive a power cut. Logs and metrics that fail are left to their
     /// sender to retry. Nobody retries spans, so those stay in the queue.
     pub async fn secured(self) -> Result<(), Rejection> {
         let is_spans = self.signal == Signal::Traces;
@@ -135,26 +133,28 @@ impl Forwarder {
         let (runtime, (_stop, stopped)) = (own.handle().clone(), oneshot::channel());
         thread::Builder::new().name("forward".into()).spawn(move || own.block_on(stopped))?;
         let (queued_bytes, deliveries, leaving) = Default::default();
-        let files = Arc::new(Semaphore::new(CONCURRENT_FILES));
+        let inherited = spool.as_ref().map(Spool::read).into_iter().flatten();
+        let spooler = spool.map(|spool| Arc::new(Spooler::new(spool)));
         let forwarder =
-            Self { collector, queued_bytes, deliveries, leaving, spool, files, runtime, _stop };
-        forwarder.inherit();
+            Self { collector, queued_bytes, deliveries, leaving, spooler, runtime, _stop };
+        if let Some(spooler) = &forwarder.spooler {
+            inherited.for_each(|(record, export)| forwarder.inherit(spooler, record, export));
+            forwarder.runtime.spawn(spooler.clone().run());
+        }
         Ok(forwarder)
     }
 
-    fn inherit(&self) {
-        for (file, export) in self.spool.iter().flat_map(Spool::read) {
-            let mut lease = Lease::new(INHERITED, &Held::default(), &self.queued_bytes);
-            let _always = lease.grow_to(export.body.len().max(LEAST_CHARGE_BYTES));
-            let (collector, files) = (self.collector.clone(), self.files.clone());
-            let delivery = async move {
-                collector.deliver(&export, &Mutex::default()).await;
-                on_disk(turn(&files).await, || fs::remove_file(file)).await.ok();
-                drop(lease);
-            };
-            let delivery = self.leaving.clone().run_until_cancelled_owned(delivery);
-            self.deliveries.spawn_on(delivery, &self.runtime);
-        }
+    fn inherit(&self, spooler: &Arc<Spooler>, record: segment::Record, export: Export) {
+        let mut lease = Lease::new(INHERITED, &Held::default(), &self.queued_bytes);
+        let _always = lease.grow_to(export.body.len().max(LEAST_CHARGE_BYTES));
+        let (collector, spooler) = (self.collector.clone(), spooler.clone());
+        let delivery = async move {
+            collector.deliver(&export, &Mutex::default()).await;
+            spooler.release(record).await;
+            drop(lease);
+        };
+        let delivery = self.leaving.clone().run_until_cancelled_owned(delivery);
+        self.deliveries.spawn_on(delivery, &self.runtime);
     }
 
     /// Queues `export`, or says why not. Never waits.
@@ -179,7 +179,7 @@ impl Forwarder {
         let (safe, withdrawn) = (CancellationToken::new(), CancellationToken::new());
         let queued =
             Queued { signal: export.signal, safe: safe.clone(), withdrawn: withdrawn.clone() };
-        if export.body.is_empty() || self.spool.is_none() {
+        if export.body.is_empty() || self.spooler.is_none() {
             safe.cancel();
         }
         if export.body.is_empty() {
@@ -193,7 +193,7 @@ impl Forwarder {
         }
         export.body = redact(&export.body, &task.token);
         let (collector, stats) = (self.collector.clone(), task.stats.clone());
-        let (spool, files) = (self.spool.clone(), self.files.clone());
+        let spooler = self.spooler.clone();
         let delivery = async move {
             let over = CancellationToken::new();
             let send = async {
@@ -207,16 +207,14 @@ impl Forwarder {
                 over.cancel();
             };
             let keep = async {
-                let (spool, export) = (spool?, export.clone());
-                let turn = over.run_until_cancelled(turn(&files)).await?;
-                let file = on_disk(turn, move || spool.write(&export)).await;
+                let record = spooler.as_ref()?.keep(export.clone(), &over).await?;
                 let warn = |error: io::Error| {
                     collector.warn("cannot keep telemetry on the disk", &error.into())
                 };
-                file.inspect(|_| safe.cancel()).map_err(warn).ok()
+                record.inspect(|_| safe.cancel()).map_err(warn).ok()
             };
-            if let ((), Some(file)) = tokio::join!(send, keep) {
-                on_disk(turn(&files).await, || fs::remove_file(file)).await.ok();
+            if let (((), Some(record)), Some(spooler)) = (tokio::join!(send, keep), &spooler) {
+                spooler.release(record).await;
             }
             drop(lease);
         };
@@ -224,17 +222,6 @@ impl Forwarder {
         self.deliveries.spawn_on(delivery, &self.runtime);
         Ok(queued)
     }
-}
-
-async fn turn(files: &Arc<Semaphore>) -> OwnedSemaphorePermit {
-    files.clone().acquire_owned().await.expect("it is never closed")
-}
-
-async fn on_disk<T: Send + 'static>(
-    _turn: OwnedSemaphorePermit,
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
 }
 
 impl Collector {

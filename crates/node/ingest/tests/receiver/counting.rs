@@ -7,7 +7,7 @@ use std::{
 
 use prost::Message;
 use serde_json::json;
-use tailbound_ingest::Role;
+use tailbound_ingest::{Role, Status};
 use tonic::codec::CompressionEncoding::Gzip;
 
 use super::{exports::*, *};
@@ -33,14 +33,15 @@ async fn every_transport_delivers_every_span_once_even_when_retried() {
             assert_eq!(answer.into_inner().partial_success, None);
         }
     }
+    let route = task.spans.lock()[0].route;
     let expected = (1..=3600).map(|n| Span {
+        route,
         role: Role::Served,
-        path: 0,
         end_unix_nanos: START + n * 1000,
         duration: Duration::from_micros(n),
-        failed: n % 50 == 0,
+        status: if n % 50 == 0 { Status::Error } else { Status::Good },
     });
-    assert!(task.spans.lock().iter().map(|&span| Span { path: 0, ..span }).eq(expected));
+    assert!(task.spans.lock().iter().copied().eq(expected));
     let stats = task.registration.stats();
     assert_eq!((stats.exports, stats.duplicate_exports, stats.spans), (6, 6, 3600));
     assert!(bystander.spans.lock().is_empty());
@@ -101,14 +102,18 @@ async fn json_is_read_however_it_was_written() {
          "name": "a \"quoted\" name", "status": {"code": "STATUS_CODE_ERROR"}},
     ]}]}]});
     assert_eq!(task.status("traces", JSON, body.to_string().into()).await, 200);
-    let span = |failed| Span {
+    let named = task.spans.lock()[1].route;
+    let span = |status, route| Span {
+        route,
         end_unix_nanos: 3000,
         duration: Duration::from_micros(2),
-        failed,
+        status,
         role: Role::Served,
-        path: 0,
     };
-    assert_eq!(*task.spans.lock(), [span(false), span(true)]);
+    assert_eq!(
+        *task.spans.lock(),
+        [span(Status::Good, Default::default()), span(Status::Error, named)]
+    );
 }
 
 /// Progress is counted in exports, not in time, so a busy machine changes nothing.

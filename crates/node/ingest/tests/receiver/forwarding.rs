@@ -228,3 +228,32 @@ async fn spans_that_an_earlier_agent_counted_and_could_not_keep_are_forwarded_wh
     eventually(|| task.registration.stats().forwarded_exports == 1).await;
     assert_eq!(task.registration.stats().spans, 0);
 }
+
+#[tokio::test]
+async fn a_retry_of_spans_that_could_not_be_kept_is_not_acknowledged_either() {
+    let (folder, (away, _never_accepted)) =
+        (tempfile::tempdir().unwrap(), forward_to("100%").await);
+    let receiver = start_in(folder.path(), away, |_| true);
+    let (task, spans) = (Task::new(&receiver), export([span(1)]));
+    for _attempt in 0..2 {
+        let answer = task.grpc().export(task.call(spans.clone())).await.unwrap();
+        assert_eq!(answer.into_inner().partial_success.unwrap().rejected_spans, 1);
+    }
+    assert_eq!(task.spans.lock().len(), 1);
+}
+
+#[tokio::test]
+async fn a_spool_of_release_273a428_is_delivered() {
+    let (folder, (forward, port)) = (tempfile::tempdir().unwrap(), forward_to("100%").await);
+    let (spool, spans) = (folder.path().join("spool"), export([span(1)]).encode_to_vec());
+    std::fs::create_dir(&spool).unwrap();
+    std::fs::write(spool.join("5f0c2a9e11d34b07.logs-json"), log("old")).unwrap();
+    std::fs::write(spool.join("a41b77c0e2d95f38.traces-protobuf"), &spans).unwrap();
+    let (_receiver, mut collector) = (start_in(folder.path(), forward, |_| false), collect(port));
+    let mut arrived = [collector.recv().await.unwrap(), collector.recv().await.unwrap()]
+        .map(|(uri, headers, body)| (uri.to_string(), headers["content-type"].clone(), body));
+    arrived.sort();
+    assert_eq!(arrived[0], ("/otlp/v1/logs".into(), JSON.parse().unwrap(), log("old").into()));
+    assert_eq!(arrived[1], ("/otlp/v1/traces".into(), PROTOBUF.parse().unwrap(), spans.into()));
+    eventually(|| spool.read_dir().unwrap().count() == 0).await;
+}

@@ -1,6 +1,7 @@
 //! The cgroup back end. Each controller is used through v2 where it is offered there, and through
 //! v1 otherwise, so pure and hybrid layouts take the same code.
 
+mod memory;
 mod mounts;
 mod pids;
 mod setup;
@@ -16,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use mounts::{Base, in_v1};
+pub(crate) use mounts::{Base, in_v1, on_disks};
 use parking_lot::Mutex;
 pub(crate) use setup::bases_at;
 use tailbound_model::{JobId, Memory, Millicores, Resources};
@@ -81,6 +82,7 @@ pub(crate) struct Cgroups {
     /// The weights of the tasks that are marked idle, which the kernel does not keep.
     marked: Mutex<BTreeMap<TaskKey, Millicores>>,
     usage: usage::Usage,
+    alarms: memory::Alarms,
 }
 
 impl Cgroups {
@@ -112,9 +114,9 @@ impl Cgroups {
         let base = &self.bases[&Controller::Cpu];
         let dir = base.path(node, &self.key);
         if base.v2 {
-            write(dir.join("cpu.weight"), ((cores * 100.0) as u64).clamp(1, 10_000))
+            ensure(dir.join("cpu.weight"), ((cores * 100.0) as u64).clamp(1, 10_000))
         } else {
-            write(dir.join("cpu.shares"), ((cores * 1024.0) as u64).clamp(2, 262_144))
+            ensure(dir.join("cpu.shares"), ((cores * 1024.0) as u64).clamp(2, 262_144))
         }
     }
 
@@ -179,7 +181,6 @@ impl Backend for Cgroups {
     }
 
     fn missing_controls(&self) -> Vec<String> {
-        let v1_disk = self.bases.get(&Controller::Disk).is_some_and(|base| !base.v2);
         let gaps = [
             (!self.has_idle, "cpu.idle (needs Linux 5.15)"),
             (
@@ -191,7 +192,6 @@ impl Backend for Cgroups {
             (!self.bases.contains_key(&Controller::Memory), "memory limits"),
             (!self.bases.contains_key(&Controller::Pids), "process limits"),
             (!self.knobs().disk_rate, "disk caps"),
-            (v1_disk, "disk caps on buffered writes (needs cgroup v2)"),
         ];
         gaps.into_iter().filter(|(missing, _)| *missing).map(|(_, name)| name.into()).collect()
     }
@@ -217,6 +217,7 @@ impl Backend for Cgroups {
         self.make(Node::Job { committed: task.committed, job: task.job })?;
         self.make(Node::Task(task))?;
         self.limit_memory(Node::Task(task), size.memory)?;
+        self.set_alarms(task);
         self.resize(task, size.cpu, false)
     }
 
@@ -269,6 +270,13 @@ impl Backend for Cgroups {
         Ok(pids)
     }
 
+    fn batch_job_of(&self, pid: u32) -> Option<JobId> {
+        let groups = read(format!("/proc/{pid}/cgroup")).ok()?;
+        let class = Node::BATCH.path(Path::new("/"), &self.key).join("job-");
+        let (_, below) = groups.split_once(class.to_str()?)?;
+        below.split(['/', '\n']).next()?.parse().ok().map(JobId)
+    }
+
     fn kill(&self, task: TaskKey) -> Result<()> {
         let v2 = self.bases[&Controller::Members].v2;
         if v2 && write(self.members(Node::Task(task)).join("cgroup.kill"), 1).is_ok() {
@@ -289,6 +297,7 @@ impl Backend for Cgroups {
             unless_gone(fs::remove_dir(&dir).map_err(failed))?;
         }
         self.usage.close(node);
+        self.alarms.forget(node);
         self.marked.lock().retain(|&task, _| Node::Task(task) != node);
         match node.parent() {
             Some(job @ Node::Job { committed: true, .. }) => unless_gone(self.weigh_job(job)),
@@ -327,6 +336,14 @@ impl Backend for Cgroups {
         events.and_then(|file| field(&read(file).ok()?, "oom_kill")).unwrap_or(0)
     }
 
+    fn ran_out_of_own_memory(&self, task: TaskKey) -> bool {
+        self.has_run_out(task)
+    }
+
+    fn left_in_memory(&self) -> Memory {
+        self.shared_by_ended_tasks()
+    }
+
     fn limit_processes(&self, task: TaskKey, limit: u32) -> Result<()> {
         let most = if task.committed { u64::MAX } else { self.limit_batch_processes()? };
         let limit = most.min(limit.into());
@@ -348,13 +365,17 @@ impl Backend for Cgroups {
         }
     }
 
-    fn set_cpus(&self, job: JobId, cpus: &CpuSet) -> Result<()> {
-        match self.dir(Controller::Cpuset, batch_job(job)) {
+    fn set_cpus(&self, job: Node, cpus: &CpuSet) -> Result<()> {
+        match self.dir(Controller::Cpuset, job) {
             Some((dir, _)) => ensure(dir.join("cpuset.cpus"), cpus),
-            None => self.tasks(batch_job(job)).into_iter().try_for_each(|task| {
+            None => self.tasks(job).into_iter().try_for_each(|task| {
                 self.pids(task).map(|pids| crate::process::set_affinity(&pids, cpus))
             }),
         }
+    }
+
+    fn weigh_batch_job(&self, job: JobId, cpu: Millicores) -> Result<()> {
+        self.set_weight(batch_job(job), cpu.cores())
     }
 
     fn use_lowest_weight(&self) -> Result<()> {

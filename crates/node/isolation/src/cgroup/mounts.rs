@@ -47,7 +47,7 @@ pub(super) fn find(
         names(list).then(|| Path::new(path))
     })?;
     let own = if own.ends_with(LEAF) { own.parent()? } else { own };
-    mounts(mountinfo).find_map(|Mount { kind, options, root, point }| {
+    mounts(mountinfo).find_map(|Mount { kind, options, root, point, .. }| {
         let matches = match controller {
             Some(_) => kind == "cgroup" && names(options),
             None => kind == "cgroup2",
@@ -70,20 +70,40 @@ pub(crate) fn in_v1(mountinfo: &str, cgroup: &Path) -> Vec<PathBuf> {
     v1.filter_map(|it| Some(Path::new(it.point).join(cgroup.strip_prefix(it.root).ok()?))).collect()
 }
 
+/// Where each tmpfs is mounted.
+pub(super) fn of_tmpfs(mountinfo: &str) -> impl Iterator<Item = PathBuf> {
+    mounts(mountinfo).filter(|it| it.kind == "tmpfs").map(|it| it.path())
+}
+
+/// Where each writable file system on a block device is mounted.
+pub(crate) fn on_disks(mountinfo: &str) -> impl Iterator<Item = PathBuf> {
+    let is_on_disk = |it: &Mount| it.source.starts_with("/dev/") && it.options.starts_with("rw");
+    mounts(mountinfo).filter(is_on_disk).map(|it| it.path())
+}
+
 struct Mount<'a> {
     kind: &'a str,
     options: &'a str,
     root: &'a str,
     point: &'a str,
+    source: &'a str,
+}
+
+impl Mount<'_> {
+    fn path(&self) -> PathBuf {
+        self.point.replace("\\040", " ").into()
+    }
 }
 
 /// The latest first.
 fn mounts(mountinfo: &str) -> impl Iterator<Item = Mount<'_>> {
     mountinfo.lines().rev().filter_map(|line| {
         let (mount, filesystem) = line.split_once(" - ")?;
-        let [kind, _, options] = filesystem.split(' ').collect::<Vec<_>>()[..] else { return None };
+        let [kind, source, options] = filesystem.split(' ').collect::<Vec<_>>()[..] else {
+            return None;
+        };
         let mut fields = mount.split(' ').skip(3);
-        Some(Mount { kind, options, root: fields.next()?, point: fields.next()? })
+        Some(Mount { kind, source, options, root: fields.next()?, point: fields.next()? })
     })
 }
 

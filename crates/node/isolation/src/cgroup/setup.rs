@@ -68,6 +68,7 @@ impl Cgroups {
             has_idle: false,
             marked: Default::default(),
             usage: Default::default(),
+            alarms: Default::default(),
         };
         cgroups.make_class(Node::COMMITTED)?;
         cgroups.has_idle = cgroups.make_class(Node::BATCH)?;
@@ -84,6 +85,13 @@ impl Cgroups {
         self.make(class)?;
         if class == Node::COMMITTED {
             return self.set_weight(class, self.cpus.count() as f64).map(|()| false);
+        }
+        if !self.bases[&Controller::Members].v2 {
+            // The v1 freezer patches the kernel's code on every CPU at the machine's first freeze and
+            // last thaw. An empty group that stays frozen spares each job's freeze that.
+            let empty = self.members(class).join("always-frozen");
+            make_dir(&empty)?;
+            write(empty.join("freezer.state"), "FROZEN")?;
         }
         let idle = self.file(Controller::Cpu, class, "cpu.idle", "cpu.idle");
         if idle.is_some_and(|idle| write(idle, 1).is_ok()) {
@@ -120,8 +128,12 @@ impl Cgroups {
     pub(super) fn make(&self, node: Node) -> Result<()> {
         for dir in self.dirs(node) {
             make_dir(&dir)?;
-            if matches!(node, Node::Job { committed: false, .. }) {
-                KNOB_FILES.iter().for_each(|file| drop(fs::metadata(dir.join(file))));
+            if matches!(node, Node::Job { committed: false, .. })
+                && let Ok(dir) = fs::File::open(dir)
+            {
+                KNOB_FILES.iter().for_each(|file| {
+                    _ = rustix::fs::statat(&dir, *file, rustix::fs::AtFlags::empty())
+                });
             }
         }
         if self.bases[&Controller::Members].v2 && !matches!(node, Node::Task(_)) {

@@ -27,6 +27,7 @@ fn a_job_weighs_what_its_replicas_do_together_even_if_one_is_marked_idle() {
         has_idle: true,
         marked: Default::default(),
         usage: Default::default(),
+        alarms: Default::default(),
     };
     let tasks = [1, 2].map(|id| TaskKey { task: TaskId(id), job: JobId(1), committed: true });
     let job = Node::Job { committed: true, job: JobId(1) };

@@ -2,8 +2,16 @@
 //!
 //! Readers get at most half the cores, and none of the threads that carry writes and measurements, so no
 //! dashboard can delay an admission.
+//!
+//! Requests wait outside the pool. A thread that waits for its parallel iterator starts whatever else
+//! the pool holds, on the same stack, so the pool must never hold more than a few.
 
-use std::{sync::LazyLock, thread::available_parallelism};
+use std::{
+    pin::pin,
+    sync::{Arc, LazyLock},
+    thread::available_parallelism,
+    time::Duration,
+};
 
 use axum::{
     Json,
@@ -11,7 +19,10 @@ use axum::{
 };
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use serde::Serialize;
-use tokio::sync::oneshot;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    time::timeout,
+};
 
 use super::{ApiError, ApiResult};
 use crate::threads;
@@ -31,12 +42,75 @@ static READERS: LazyLock<ThreadPool> = LazyLock::new(|| {
         .expect("the system can start a few threads")
 });
 
+/// With the quorum's confirmation, this is within the time that clients wait for an answer.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// The wait is counted in steps, so that a pause of the whole server uses up only one.
+const WAIT_STEPS: u32 = 10;
+
+static POOL_TURNS: LazyLock<Turns> = LazyLock::new(Turns::one_per_thread);
+
+tokio::task_local! {
+    static ROUTE_TURNS: Turns;
+}
+
+/// Lets a few requests work at once, in the order of their arrival.
+#[derive(Clone)]
+pub struct Turns(Arc<Semaphore>);
+
+impl Turns {
+    pub fn new(at_once: usize) -> Self {
+        Self(Arc::new(Semaphore::new(at_once)))
+    }
+
+    pub fn one_per_thread() -> Self {
+        Self::new(READERS.current_num_threads())
+    }
+
+    /// Runs `work` in a turn, and to its end even if the client leaves.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let turn = self.take().await?;
+        tokio::spawn(async move { (work.await, turn).0 }).await.map_err(ApiError::internal)
+    }
+
+    /// Waits for a turn, but not for long.
+    async fn take(&self) -> ApiResult<OwnedSemaphorePermit> {
+        let mut next = pin!(self.next());
+        for _ in 0..WAIT_STEPS {
+            if let Ok(turn) = timeout(LONGEST_WAIT / WAIT_STEPS, &mut next).await {
+                return Ok(turn);
+            }
+        }
+        Err(ApiError::busy(format!("this server's readers have been busy for {LONGEST_WAIT:?}")))
+    }
+
+    async fn next(&self) -> OwnedSemaphorePermit {
+        self.0.clone().acquire_owned().await.expect("it is never closed")
+    }
+
+    /// Has each [`aside`] of `request` wait for one of these turns before it waits for the pool.
+    /// So a route's crowd queues behind itself, and not in front of other routes.
+    pub async fn govern<T>(&self, request: impl Future<Output = T>) -> T {
+        ROUTE_TURNS.scope(self.clone(), request).await
+    }
+}
+
 /// Runs `build` on the readers' threads, which its parallel iterators also use.
 pub async fn aside<T: Send + 'static>(
     build: impl FnOnce() -> ApiResult<T> + Send + 'static,
 ) -> ApiResult<T> {
+    // The server's own work has no route.
+    let of_route = match ROUTE_TURNS.try_with(Turns::clone) {
+        Ok(turns) => Some(turns.take().await?),
+        Err(_) => None,
+    };
+    let turns = (of_route, POOL_TURNS.next().await);
     let (sender, built) = oneshot::channel();
     READERS.spawn(move || {
+        // They outlast a client that leaves, as the work does.
+        let _turns = turns;
         if !sender.is_closed() {
             sender.send(build()).ok();
         }
@@ -56,4 +130,37 @@ pub async fn json_aside<T: Serialize>(
 /// Shares jobs out singly. A few hold most of the tasks, so equal runs would be very unequal work.
 pub fn one_by_one<T: Send>(jobs: Vec<T>) -> impl ParallelIterator<Item = T> {
     jobs.into_par_iter().with_max_len(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_pause_of_the_server_is_not_taken_for_a_crowd() {
+        let turns = Turns::new(1);
+        let held = turns.next().await;
+        let pause = async {
+            std::thread::sleep(LONGEST_WAIT);
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            drop(held);
+        };
+        let (turn, ()) = tokio::join!(biased; turns.take(), pause);
+        assert!(turn.is_ok() && turns.take().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn no_more_answers_are_begun_than_there_are_threads() {
+        static BEGUN: AtomicUsize = AtomicUsize::new(0);
+        let build = || {
+            let begun = BEGUN.fetch_add(1, SeqCst) + 1;
+            one_by_one(vec![Duration::from_micros(50); 8]).for_each(std::thread::sleep);
+            BEGUN.fetch_sub(1, SeqCst);
+            Ok(begun)
+        };
+        let begun = futures::future::try_join_all((0..1_000).map(|_| aside(build))).await.unwrap();
+        assert!(begun.into_iter().max() <= Some(READERS.current_num_threads()));
+    }
 }

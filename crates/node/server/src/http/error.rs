@@ -51,6 +51,11 @@ impl ApiError {
         Self::new(StatusCode::BAD_REQUEST, "invalid_request", format!("{field}: {fix}")).at(field)
     }
 
+    /// The caller's token does not allow it.
+    pub fn forbidden(message: impl Display) -> Self {
+        Self::new(StatusCode::FORBIDDEN, "forbidden", message).at("Authorization")
+    }
+
     /// The request names something that does not exist.
     pub fn not_found(message: String) -> Self {
         Self::new(StatusCode::NOT_FOUND, "not_found", message)
@@ -76,7 +81,12 @@ impl ApiError {
 
     /// A bounded queue is full.
     pub fn overloaded(what: &str, limit: usize) -> Self {
-        let message = format!("this server already has {limit} {what}; try again in a second");
+        Self::busy(format!("this server already has {limit} {what}"))
+    }
+
+    /// The server has too much to do, and did nothing with the request.
+    pub fn busy(cause: impl Display) -> Self {
+        let message = format!("{cause}; try again in a second");
         Self::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
     }
 
@@ -93,10 +103,12 @@ impl From<Refusal> for ApiError {
             Refusal::NoRoom(_) => (StatusCode::CONFLICT, "refused", None),
             Refusal::Impossible(_) => (StatusCode::CONFLICT, "impossible", Some("promise")),
             Refusal::InUse(_) => (StatusCode::CONFLICT, "in_use", None),
+            Refusal::OverQuota(_) => (StatusCode::CONFLICT, "over_quota", None),
             Refusal::Limit(_) => (StatusCode::CONFLICT, "limit_reached", None),
-            Refusal::UnknownJob(_) | Refusal::UnknownHost(_) | Refusal::NoVolumes(_) => {
-                (StatusCode::NOT_FOUND, "not_found", None)
-            }
+            Refusal::UnknownJob(_)
+            | Refusal::UnknownHost(_)
+            | Refusal::UnknownTeam(_)
+            | Refusal::NoVolumes(_) => (StatusCode::NOT_FOUND, "not_found", None),
             Refusal::VersionMismatch { .. } => {
                 (StatusCode::PRECONDITION_FAILED, "version_mismatch", Some("If-Match"))
             }

@@ -10,8 +10,9 @@ use axum::{
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tailbound_jobfile::limits::MAX_FILE_BYTES;
+use tailbound_model::{HostName, JobKey, JobRef, SecretKey, TeamName};
 
-use super::{ApiError, ApiResult};
+use super::{ApiError, ApiResult, Scope, scope::TEAM};
 
 /// A client that trickles its body must not hold a request slot for ever.
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -19,25 +20,68 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The `{name}` in the path.
 pub struct Name<T>(pub T);
 
-impl<T: FromStr<Err: Display>, S: Send + Sync> FromRequestParts<S> for Name<T> {
+/// What a path can name. A team's things can be named only through the caller's [`Scope`].
+pub trait Named: Sized {
+    fn read(text: &str, scope: &Scope) -> ApiResult<Self>;
+}
+
+fn parse_name<T: FromStr<Err: Display>>(field: &str, text: &str) -> ApiResult<T> {
+    text.parse().map_err(|error| ApiError::invalid(field, error))
+}
+
+impl Named for JobKey {
+    fn read(text: &str, scope: &Scope) -> ApiResult<Self> {
+        scope.resolve(&parse_name("name", text)?)
+    }
+}
+
+impl Named for SecretKey {
+    fn read(text: &str, scope: &Scope) -> ApiResult<Self> {
+        JobKey::read(text, scope).map(|key| key.secret(key.name()))
+    }
+}
+
+macro_rules! named_as_written {
+    ($($kind:ty),*) => {
+        $(impl Named for $kind {
+            fn read(text: &str, _: &Scope) -> ApiResult<Self> {
+                parse_name("name", text)
+            }
+        })*
+    };
+}
+
+named_as_written!(HostName, JobRef, TeamName, tailbound_model::Name);
+
+impl<T: Named, S: Send + Sync> FromRequestParts<S> for Name<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
         let Path(text) = Path::<String>::from_request_parts(parts, state)
             .await
             .map_err(|_| ApiError::invalid("name", "write the name in the path as plain ASCII"))?;
-        text.parse().map(Name).map_err(|error| ApiError::invalid("name", error))
+        T::read(&text, Scope::of_cleared(parts).expect("a route with a name needs a token"))
+            .map(Name)
     }
 }
 
-/// The query string. An empty value means the same as leaving the parameter out.
+/// The query string. An empty value means the same as leaving the parameter out. A `job` is read as
+/// one in the path is.
 pub struct Query<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
-        let query = given_query(&parts.uri);
+        let mut query = String::new();
+        for (name, value) in form_urlencoded::parse(given_query(&parts.uri).as_bytes()) {
+            let value = match (&*name, Scope::of_cleared(parts)) {
+                (TEAM, _) => continue,
+                ("job", Some(scope)) => scope.resolve(&parse_name("job", &value)?)?.to_string(),
+                _ => value.into_owned(),
+            };
+            form_urlencoded::Serializer::new(&mut query).append_pair(&name, &value);
+        }
         let reader = serde_urlencoded::Deserializer::new(form_urlencoded::parse(query.as_bytes()));
         serde_path_to_error::deserialize(reader).map(Query).map_err(|error| {
             let cause = error.inner().to_string();
@@ -60,10 +104,20 @@ fn given_query(uri: &Uri) -> String {
     given.collect::<Vec<_>>().join("&")
 }
 
-/// Fails if there is a query parameter.
-pub fn refuse_query(uri: &Uri) -> ApiResult<()> {
-    match form_urlencoded::parse(given_query(uri).as_bytes()).next() {
-        Some((name, _)) => Err(ApiError::invalid(name, "this route takes no query parameters")),
+/// Whether the request may wait for a change.
+pub fn is_long_poll(uri: &Uri) -> bool {
+    let query = given_query(uri);
+    form_urlencoded::parse(query.as_bytes()).any(|(name, _)| name == "wait" || name == "tag")
+}
+
+/// Fails if there is a query parameter, but for `team` on a route that `takes_team`.
+pub fn refuse_query(uri: &Uri, takes_team: bool) -> ApiResult<()> {
+    let query = given_query(uri);
+    let but = if takes_team { " but `team`" } else { "" };
+    match form_urlencoded::parse(query.as_bytes()).find(|(name, _)| name != TEAM || !takes_team) {
+        Some((name, _)) => {
+            Err(ApiError::invalid(name, format!("this route takes no query parameters{but}")))
+        }
         None => Ok(()),
     }
 }

@@ -11,7 +11,7 @@ use tailbound_api::IDEMPOTENCY_KEY;
 use tailbound_consensus::Leader;
 use tailbound_transport::{Identity, https};
 
-use super::ApiError;
+use super::{ApiError, admission::Limit};
 use crate::replica::Replica;
 
 /// Marks a forwarded request, which is never forwarded again.
@@ -25,8 +25,14 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
 /// Longer than the leader's own limits, so that its answer is the one that the caller gets.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Each takes a connection, here and at the leader.
+const MAX_FORWARDED: usize = 2_048;
+
 /// A follower's connections to the leader.
-pub struct Forwarder(reqwest::Client);
+pub struct Forwarder {
+    client: reqwest::Client,
+    places: Limit,
+}
 
 impl Replica {
     /// The leader's answer to a write, or `None` if this server leads.
@@ -37,6 +43,10 @@ impl Replica {
             Some(leader) if leader.is_me => return None,
             Some(leader) if !parts.headers.contains_key(FORWARDED) => leader,
             _ => return Some(ApiError::electing().into_response()),
+        };
+        let _place = match self.forwarder.places.take(1) {
+            Ok(place) => place,
+            Err(full) => return Some(full.into_response()),
         };
         // A paused leader never answers, so its successor's election ends the wait.
         let replaced = async {
@@ -68,7 +78,11 @@ impl Forwarder {
             .http1_only()
             .connect_timeout(CONNECT_TIMEOUT)
             .timeout(ANSWER_TIMEOUT);
-        Ok(Self(client.build()?))
+        let most = MAX_FORWARDED.min(super::listen::max_connections() / 6);
+        Ok(Self {
+            client: client.build()?,
+            places: Limit::new(most, "writes waiting for the leader"),
+        })
     }
 
     async fn exchange(
@@ -79,7 +93,7 @@ impl Forwarder {
     ) -> reqwest::Result<Response> {
         let path = parts.uri.path_and_query().map_or("/", |path| path.as_str());
         let url = format!("{}{path}", leader.member.api_address);
-        let mut request = self.0.request(parts.method.clone(), url).header(FORWARDED, "1");
+        let mut request = self.client.request(parts.method.clone(), url).header(FORWARDED, "1");
         for (name, value) in parts.headers.iter().filter(|(name, _)| REQUEST_HEADERS.contains(name))
         {
             request = request.header(name, value);

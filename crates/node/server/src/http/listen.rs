@@ -2,22 +2,30 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::{
+    Router,
+    body::{Body, HttpBody},
+};
+use http_body_util::BodyExt;
+use hyper::service::{Service, service_fn};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use rustix::process::{Resource, getrlimit};
+use tailbound_transport::crowd::{Connection, Connections};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket},
-    sync::Semaphore,
 };
 use tokio_rustls::{TlsAcceptor, rustls::ServerConfig};
 
 use super::stall::{Impatient, Room};
 
-/// Further connections wait in the kernel's backlog, which leaves descriptors for Raft and relays.
-const MAX_CONNECTIONS: usize = 16_384;
+const MAX_CONNECTIONS: u64 = 16_384;
+
+/// For a request's line and headers, and so for what a connection buffers.
+const MAX_HEAD_BYTES: usize = 64 << 10;
 
 /// How long a TLS handshake may take.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,6 +33,12 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may sit idle or trickle headers. Clients' pools commonly give up after
 /// 90 s; closing before they do would race with their next write and leave its outcome unknown.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Leaves a quarter of the descriptors for Raft, relays, files and forwarded writes.
+pub fn max_connections() -> usize {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    MAX_CONNECTIONS.min(descriptors / 4 * 3) as usize
+}
 
 /// Listens with a backlog that holds every client reconnecting at once after a failover.
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
@@ -41,8 +55,8 @@ pub async fn serve(listener: TcpListener, tls: Option<Arc<ServerConfig>>, router
         config.alpn_protocols = vec![b"http/1.1".to_vec()];
         TlsAcceptor::from(Arc::new(config))
     });
-    let (slots, room) = (Arc::new(Semaphore::new(MAX_CONNECTIONS)), Room::default());
-    while let Ok(slot) = slots.clone().acquire_owned().await {
+    let (connections, room) = (Connections::new(max_connections()), Room::default());
+    loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
             Err(error) => {
@@ -52,28 +66,55 @@ pub async fn serve(listener: TcpListener, tls: Option<Arc<ServerConfig>>, router
             }
         };
         let (tls, router, room) = (tls.clone(), router.clone(), room.clone());
+        let connection = connections.admit().await;
         tokio::spawn(async move {
-            let _slot = slot;
             stream.set_nodelay(true).ok();
-            match tls {
-                None => answer(Impatient::new(stream, room), router).await,
-                Some(tls) => {
-                    if let Ok(Ok(stream)) =
-                        tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await
-                    {
-                        answer(Impatient::new(stream, room), router).await;
+            let served = async {
+                match tls {
+                    None => answer(Impatient::new(stream, room), router, &connection).await,
+                    Some(tls) => {
+                        if let Ok(Ok(stream)) =
+                            tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await
+                        {
+                            answer(Impatient::new(stream, room), router, &connection).await;
+                        }
                     }
                 }
+            };
+            tokio::select! {
+                biased;
+                () = connection.evicted() => {}
+                () = served => {}
             }
         });
     }
 }
 
-async fn answer(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, router: Router) {
+async fn answer(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    connection: &Arc<Connection>,
+) {
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|request| {
+        let (busy, response) = (connection.busy(), router.call(request));
+        async move {
+            // A connection is busy for as long as an answer streams.
+            let streaming = |body: Body| match body.size_hint().exact() {
+                Some(_) => body,
+                None => Body::new(body.map_frame(move |frame| {
+                    let _ = &busy;
+                    frame
+                })),
+            };
+            response.await.map(|response| response.map(streaming))
+        }
+    });
     let served = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .max_buf_size(MAX_HEAD_BYTES)
+        .serve_connection(TokioIo::new(stream), service)
         .await;
     if let Err(error) = served {
         tracing::debug!(%error, "an API connection ended badly");

@@ -1,5 +1,6 @@
 //! HTTP plumbing that knows nothing of any one route.
 
+mod admission;
 mod aside;
 mod error;
 mod extract;
@@ -9,11 +10,15 @@ pub mod openapi;
 pub mod paging;
 mod preflight;
 mod route;
+mod scope;
+mod screen;
 mod stall;
 
-pub use aside::{aside, json_aside, one_by_one};
+pub use admission::Capacity;
+pub use aside::{Turns, aside, json_aside, one_by_one};
 pub use error::{ApiError, ApiResult};
 pub use extract::{Input, Name, Query, parse_json, read_body};
 pub use forward::Forwarder;
-pub use preflight::{Cleared, MAX_REQUESTS, bearer, deadline};
+pub use preflight::{Cleared, bearer, deadline};
 pub use route::{Access, Route, router};
+pub use scope::Scope;

@@ -1,4 +1,4 @@
-//! What happens between a request's arrival and its handler: the quorum, the token and the leader.
+//! What happens between a request's arrival and its handler: a place, the quorum, the token and the leader.
 //!
 //! A request has arrived once its whole body has. So no check grows old while a client dawdles, and
 //! a refusal leaves the connection fit for the next request.
@@ -7,25 +7,30 @@
 //! check and every read linearizable, and lets the minority side of a partition refuse a write
 //! before anything could have carried it into a log.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use axum::{
-    body::{Body, Bytes},
+    body::{Body, Bytes, HttpBody},
     extract::{Request, State},
     http::{HeaderMap, StatusCode, header, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
+use parking_lot::Mutex;
 use tailbound_api::{EPOCH, Role};
 use tailbound_consensus::Refusal;
 use tailbound_ledger::Ledger;
-use tokio::time::{Instant, sleep, timeout_at};
+use tailbound_model::{DEFAULT_TEAM, TeamName};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, sleep, timeout_at},
+};
 
-use super::{Access, ApiError, ApiResult, Route, extract, forward::FORWARDED, read_body};
+use super::{
+    Access, ApiError, ApiResult, Route, Scope, admission::Limit, aside::Turns, extract,
+    forward::FORWARDED, read_body, screen::Screen,
+};
 use crate::{credentials, metrics::RouteMeter, replica::Replica};
-
-/// Requests in progress on one server, long polls included.
-pub const MAX_REQUESTS: usize = 10_000;
 
 /// A request that has not been handed on by now is refused.
 const HANDOFF_TIMEOUT: Duration = Duration::from_secs(4);
@@ -49,8 +54,10 @@ pub struct Cleared {
     pub ledger: Arc<Ledger>,
     /// False only for a local route on a server that has no quorum.
     pub confirmed: bool,
-    /// The name of the caller's token.
+    /// The name of the caller's token, after its team as in a job's key.
     pub caller: String,
+    /// The teams that the request is about.
+    pub scope: Scope,
     /// The hash under which the ledger holds that token. A rescue token is not there.
     pub token: Option<[u8; 32]>,
     /// When a write that has not been proposed is refused.
@@ -63,7 +70,13 @@ pub struct Preflight {
     access: Access,
     takes_query: bool,
     takes_body: bool,
+    is_for_teams: bool,
+    is_of_a_job: bool,
+    screen: Arc<Screen>,
     meter: RouteMeter,
+    reads: Limit,
+    /// Under a token's team and whether it watches, so that each crowd queues behind itself.
+    turns: Mutex<HashMap<(Option<TeamName>, bool), Turns>>,
 }
 
 /// Runs one request through its route's preflight.
@@ -74,12 +87,14 @@ pub async fn pass(
 ) -> Response {
     let arrived = Instant::now();
     let (parts, body) = request.into_parts();
-    let response = match preflight.replica.request_slots.try_acquire() {
-        Ok(_slot) => match read_body(body).await {
+    let response = match preflight.admit(&parts, &body) {
+        Ok(_places) => match read_body(body).await {
             Ok(body) => preflight.answer(&parts, &body, next).await.into_response(),
             Err(error) => error.closing(),
         },
-        Err(_) => ApiError::overloaded("requests in progress", MAX_REQUESTS).closing(),
+        // A new connection would cost this server more than the refusal did.
+        Err(full) if body.is_end_stream() => full.into_response(),
+        Err(full) => full.closing(),
     };
     preflight.meter.record(response.status(), arrived.elapsed());
     response
@@ -89,22 +104,66 @@ impl Preflight {
     pub fn new(replica: &Arc<Replica>, route: &Route) -> Self {
         let meter = replica.metrics.route(route.request);
         let (takes_query, takes_body) = (route.query.is_some(), route.body.is_some());
-        Self { replica: replica.clone(), access: route.access, takes_query, takes_body, meter }
+        Self {
+            replica: replica.clone(),
+            access: route.access,
+            takes_query,
+            takes_body,
+            is_for_teams: route.is_for_teams,
+            is_of_a_job: route.is_of_a_job(),
+            screen: Screen::of(route),
+            meter,
+            reads: replica.capacity.reads_of_a_route(),
+            turns: Mutex::default(),
+        }
+    }
+
+    /// Takes the places that the request holds until it is answered.
+    fn admit(&self, parts: &Parts, body: &Body) -> ApiResult<Vec<OwnedSemaphorePermit>> {
+        let Replica { capacity, hub, .. } = &*self.replica;
+        let ledger = self.replica.applied();
+        let token = self.access.role().and_then(|role| {
+            credentials::authorize(&ledger, bearer(&parts.headers).ok()?, role, hub.now()).ok()
+        });
+        let mut taken = Vec::new();
+        let places = match self.access {
+            Access::Open if self.takes_body => &capacity.enrolments,
+            // It waits for nothing.
+            Access::Open if body.is_end_stream() => return Ok(taken),
+            _ if token.is_none() => &capacity.strangers,
+            Access::Write(_) => &capacity.writes,
+            _ if extract::is_long_poll(&parts.uri) => &capacity.watchers,
+            _ => {
+                taken.push(self.reads.take(1)?);
+                &capacity.reads
+            }
+        };
+        if let Some(team) = token.and_then(|token| token.team).filter(|_| ledger.is_shared()) {
+            taken.extend(places.share_of(team).take(body)?);
+        }
+        taken.extend(places.take(body)?);
+        Ok(taken)
     }
 
     async fn answer(&self, parts: &Parts, body: &Bytes, next: Next) -> ApiResult<Response> {
         let Some(role) = self.access.role() else {
             return self.handle(parts, body, None, next).await;
         };
-        if let Access::Local(_) | Access::Read(_) = self.access {
-            let cleared = self.clear(&parts.headers, role, deadline(&parts.headers)).await?;
-            return self.handle(parts, body, Some(cleared), next).await;
-        }
         let arrived = Instant::now();
+        if let Access::Local(_) | Access::Read(_) = self.access {
+            let cleared = self.clear(parts, role, deadline(&parts.headers)).await?;
+            let is_watcher = extract::is_long_poll(&parts.uri);
+            let crowd = (cleared.scope.own().cloned(), is_watcher);
+            let turns =
+                self.turns.lock().entry(crowd).or_insert_with(Turns::one_per_thread).clone();
+            let mut answer = turns.govern(self.handle(parts, body, Some(cleared), next)).await?;
+            if !is_watcher && is_late_refusal(&answer, arrived) {
+                *answer.status_mut() = StatusCode::GATEWAY_TIMEOUT;
+            }
+            return self.replica.capacity.hold(answer);
+        }
         let response = self.answer_at_leader(parts, body, next, role).await.into_response();
-        if response.status() == StatusCode::SERVICE_UNAVAILABLE
-            && arrived.elapsed() > LATEST_REFUSAL
-        {
+        if is_late_refusal(&response, arrived) {
             return Err(ApiError::unknown("the quorum was lost during the request"));
         }
         Ok(response)
@@ -119,16 +178,24 @@ impl Preflight {
         next: Next,
     ) -> ApiResult<Response> {
         if !self.takes_query {
-            extract::refuse_query(&parts.uri)?;
+            extract::refuse_query(&parts.uri, self.is_for_teams)?;
         }
         if !self.takes_body {
             extract::refuse_body(body)?;
         }
         let mut request = Request::from_parts(parts.clone(), Body::from(body.clone()));
         let Some(cleared) = cleared else { return Ok(next.run(request).await) };
-        let epoch = cleared.ledger.version().epoch;
+        let (epoch, scope) = (cleared.ledger.version().epoch, cleared.scope.clone());
+        request.extensions_mut().insert(scope.clone());
         request.extensions_mut().insert(cleared);
         let mut response = next.run(request).await;
+        // An operator who names a job's team still sees the job's neighbours.
+        if scope.own().is_some() || scope.team().is_some() && !self.is_of_a_job {
+            let ledger = self.replica.applied();
+            if ledger.is_shared() {
+                response = self.screen.clone().apply(ledger, scope, response).await?;
+            }
+        }
         response.headers_mut().insert(EPOCH, epoch.into());
         Ok(response)
     }
@@ -136,7 +203,7 @@ impl Preflight {
     /// Confirms the quorum and checks the token.
     async fn clear(
         &self,
-        headers: &HeaderMap,
+        Parts { headers, uri, .. }: &Parts,
         role: Role,
         deadline: Instant,
     ) -> ApiResult<Cleared> {
@@ -158,26 +225,35 @@ impl Preflight {
             }
             _ => (confirm_by(deadline).await?, true),
         };
-        let caller = credentials::authorize(&ledger, token, role, self.replica.hub.now())?;
+        let held = credentials::authorize(&ledger, token, role, self.replica.hub.now())?;
+        let scope = Scope::of(&ledger, held.team, uri)?;
+        if !self.is_for_teams {
+            scope.allow(None)?;
+        }
+        let team = scope.own().filter(|team| team.as_str() != DEFAULT_TEAM);
+        let caller = team.map(|team| format!("{team}/")).unwrap_or_default() + &held.name;
+        if !matches!(self.access, Access::Local(_)) {
+            self.replica.check_formed(&ledger)?;
+        }
         let token =
             Some(credentials::hash(token)).filter(|it| ledger.access().tokens.contains_key(it));
-        Ok(Cleared { ledger: Arc::new(ledger), confirmed, caller, token, deadline })
+        Ok(Cleared { ledger: Arc::new(ledger), confirmed, caller, scope, token, deadline })
     }
 
     /// As [`Self::clear`], but returns `None` on a follower that knows the token already. The leader
     /// checks the token again, so the follower need not wait until it has applied every entry.
     async fn clear_write(
         &self,
-        headers: &HeaderMap,
+        parts: &Parts,
         role: Role,
         deadline: Instant,
     ) -> ApiResult<Option<Cleared>> {
-        let replica = &self.replica;
+        let (replica, headers) = (&self.replica, &parts.headers);
         if replica.leading_term().is_some()
             || credentials::authorize(&replica.applied(), bearer(headers)?, role, replica.hub.now())
                 .is_err()
         {
-            return self.clear(headers, role, deadline).await.map(Some);
+            return self.clear(parts, role, deadline).await.map(Some);
         }
         let confirmed = timeout_at(deadline, replica.consensus.confirm_quorum()).await;
         confirmed.unwrap_or(Err(Refusal::NoQuorum)).map_err(ApiError::no_quorum)?;
@@ -195,14 +271,14 @@ impl Preflight {
     ) -> ApiResult<Response> {
         let (forwarded, deadline) =
             (parts.headers.contains_key(FORWARDED), deadline(&parts.headers));
-        let mut cleared = self.clear_write(&parts.headers, role, deadline).await?;
+        let mut cleared = self.clear_write(parts, role, deadline).await?;
         loop {
             let response = match self.replica.forward(parts, body).await {
                 Some(leaders_answer) => leaders_answer,
                 None => {
                     let cleared = match cleared {
                         Some(cleared) => cleared,
-                        None => self.clear(&parts.headers, role, deadline).await?,
+                        None => self.clear(parts, role, deadline).await?,
                     };
                     self.handle(parts, body, Some(cleared), next.clone()).await?
                 }
@@ -214,9 +290,13 @@ impl Preflight {
                 return Ok(response);
             }
             sleep(RETRY_PAUSE).await;
-            cleared = self.clear_write(&parts.headers, role, deadline).await?;
+            cleared = self.clear_write(parts, role, deadline).await?;
         }
     }
+}
+
+fn is_late_refusal(response: &Response, arrived: Instant) -> bool {
+    response.status() == StatusCode::SERVICE_UNAVAILABLE && arrived.elapsed() > LATEST_REFUSAL
 }
 
 /// When a request that has just arrived is refused, if it has not been handed on.

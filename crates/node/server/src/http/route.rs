@@ -16,6 +16,8 @@ use tailbound_api::Role;
 use super::{ApiError, preflight};
 use crate::replica::Replica;
 
+const OF_A_JOB: &str = "/v1/jobs/{name}";
+
 type SchemaOf = fn(&mut SchemaGenerator) -> Schema;
 
 /// Who may call a route, and which server answers it.
@@ -47,6 +49,8 @@ pub struct Route {
     pub method: Method,
     pub path: &'static str,
     pub access: Access,
+    /// Whether a token that is confined to a team may call it.
+    pub is_for_teams: bool,
     pub summary: &'static str,
     pub query: Option<SchemaOf>,
     pub body: Option<SchemaOf>,
@@ -69,12 +73,24 @@ impl Route {
             method,
             path,
             access,
+            is_for_teams: path.starts_with(OF_A_JOB),
             summary: "",
             query: None,
             body: None,
             answer: None,
             handler,
         }
+    }
+
+    /// Opens it to tokens that are confined to a team. Its writes are checked, and an answer with a
+    /// schema is screened. Its handler must keep any other answer to the caller's `Scope`.
+    pub fn for_teams(self) -> Self {
+        Self { is_for_teams: true, ..self }
+    }
+
+    /// Whether its path names one job.
+    pub fn is_of_a_job(&self) -> bool {
+        self.path.starts_with(OF_A_JOB)
     }
 
     pub fn summary(self, summary: &'static str) -> Self {

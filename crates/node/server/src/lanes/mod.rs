@@ -5,6 +5,7 @@ mod batch;
 mod prepare;
 mod reconciler;
 mod submission;
+mod upgrade;
 
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -40,8 +41,10 @@ pub fn spawn(
     parts.spawn_blocking(|| run_giving_way(reconciler));
     let admission = admission::run(replica.clone(), submissions, needy);
     parts.spawn_blocking(|| Handle::current().block_on(admission));
-    let batch = batch::run(replica.clone(), requests);
+    let (batch, feeder) = batch::loops(replica.clone(), requests);
+    parts.spawn_blocking(|| run_giving_way(feeder));
     parts.spawn_blocking(|| run_giving_way(batch));
+    parts.spawn(upgrade::run(replica.clone()));
 }
 
 fn run_giving_way(lane: impl Future<Output = ()>) {
@@ -67,8 +70,8 @@ impl<'a> Lead<'a> {
                     let tenure = Tenure::begin(&ledger, clock::now());
                     return Self { replica, term, tenure };
                 }
-                Some(_) => tokio::time::sleep(RETRY_PAUSE).await,
-                None => drop(leaders.changed().await),
+                _ if replica.raft_term().is_some() => tokio::time::sleep(RETRY_PAUSE).await,
+                _ => drop(leaders.changed().await),
             }
         }
     }
@@ -93,7 +96,9 @@ impl Outlook for Replica {
     }
 
     fn fleet(&self) -> Fleet {
-        self.measurements.fleet()
+        let mut fleet = self.measurements.fleet();
+        fleet.silences = self.measurements.silences();
+        fleet
     }
 
     fn now(&self) -> Mono {

@@ -1,5 +1,6 @@
 //! The hosts' latest digests, which every replica keeps so that a new leader starts warm.
 
+mod budgets;
 pub mod withdrawals;
 
 use std::{mem::replace, sync::Arc, time::Duration};
@@ -7,15 +8,19 @@ use std::{mem::replace, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tailbound_hierarchy::Measured;
 use tailbound_ledger::Ledger;
-use tailbound_model::MAX_MEASUREMENT_AGE;
-use tailbound_planner::{Fleet, Survey};
+use tailbound_model::{MAX_MEASUREMENT_AGE, Mono};
+use tailbound_planner::{Fleet, Rations, Survey};
 use tailbound_transport::clock;
+use tailbound_wire::CallReport;
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::{epochs::LaterEpoch, replica::Replica};
 
 /// Digests taken in before the view is replaced: a few milliseconds of work.
 const DIGESTS_PER_TURN: usize = 2_048;
+
+/// The same for relays' merged reports of calls.
+const CALL_REPORTS_PER_TURN: usize = 32;
 
 /// Lets digests gather, since each new view copies the parts that it shares with the last.
 const GATHERING: Duration = Duration::from_millis(5);
@@ -26,11 +31,15 @@ const RESOLVING: Duration = Duration::from_secs(2);
 /// The time between looks for hosts that were forgotten.
 const PRUNING: Duration = Duration::from_secs(60);
 
+type Calls = mpsc::Receiver<(CallReport, Mono)>;
+
 /// What this server has heard of the fleet.
 #[derive(Default)]
 pub struct Measurements {
+    pub listings: crate::callees::Listings,
     /// The planner's view, behind a lock that is held only to clone or replace it.
     fleet: Mutex<Fleet>,
+    rations: Mutex<Arc<Rations>>,
     withdrawn: withdrawals::Withdrawn,
     /// What a host last showed of an epoch after this server's.
     pub later_epoch: Mutex<Option<LaterEpoch>>,
@@ -38,7 +47,9 @@ pub struct Measurements {
 
 impl Measurements {
     pub fn fleet(&self) -> Fleet {
-        self.fleet.lock().clone()
+        let mut fleet = self.fleet.lock().clone();
+        fleet.rations = self.rations.lock().clone();
+        fleet
     }
 
     /// Reads `ledger` beside the present measurements.
@@ -47,11 +58,12 @@ impl Measurements {
     }
 }
 
-/// Takes in digests and notices silence, for as long as the hub runs.
-pub async fn follow(replica: Arc<Replica>, digests: mpsc::Receiver<Measured>) {
+/// Takes in digests and routers' reports, and notices silence, for as long as the hub runs.
+pub async fn follow(replica: Arc<Replica>, digests: mpsc::Receiver<Measured>, calls: Calls) {
     tokio::select! {
-        () = take_in(&replica, digests) => {}
+        () = take_in(&replica, digests, calls) => {}
         () = withdrawals::follow(replica.clone()) => {}
+        () = budgets::keep(replica.clone()) => {}
         () = step_aside_when_deaf(&replica) => {}
     }
 }
@@ -67,10 +79,18 @@ async fn step_aside_when_deaf(replica: &Replica) {
     }
 }
 
-async fn take_in(replica: &Replica, mut digests: mpsc::Receiver<Measured>) {
+async fn take_in(replica: &Replica, mut digests: mpsc::Receiver<Measured>, mut calls: Calls) {
     let (mut fleet, mut arrived, mut pruned) = (Fleet::default(), Vec::new(), clock::now());
     let mut resolved = pruned;
-    while digests.recv_many(&mut arrived, DIGESTS_PER_TURN).await > 0 {
+    let (mut reports, mut outdated) = (Vec::new(), None);
+    loop {
+        tokio::select! {
+            1.. = digests.recv_many(&mut arrived, DIGESTS_PER_TURN) => {}
+            1.. = calls.recv_many(&mut reports, CALL_REPORTS_PER_TURN) => {}
+            else => return,
+        }
+        let is_behind = digests.len() >= DIGESTS_PER_TURN / 2;
+        reports.drain(..).for_each(|(report, at)| fleet.observe_calls(&report, at));
         let epoch = replica.consensus.applied().borrow().version.epoch;
         let ahead = arrived.iter().map(|it| &it.digest).filter(|it| it.reflects.epoch > epoch);
         if let Some(later) = ahead.filter_map(|digest| LaterEpoch::of(digest)).max() {
@@ -88,9 +108,9 @@ async fn take_in(replica: &Replica, mut digests: mpsc::Receiver<Measured>) {
             pruned = clock::now();
             fleet.prune(&replica.applied(), pruned);
         }
-        let outdated = replace(&mut *replica.measurements.fleet.lock(), fleet.clone());
-        sleep(GATHERING).await;
         // Whoever lets go of a view last frees its digests, and that should not be a lane.
-        drop(outdated);
+        let last = replace(&mut *replica.measurements.fleet.lock(), fleet.clone());
+        drop(outdated.replace(last));
+        if is_behind { tokio::task::yield_now().await } else { sleep(GATHERING).await }
     }
 }

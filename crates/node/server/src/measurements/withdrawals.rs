@@ -1,10 +1,10 @@
-//! Keeps this server's list of withdrawn endpoints up to date.
+//! Keeps up to date what this server knows of silent hosts, by which it withdraws endpoints.
 
 use std::{sync::Arc, time::Duration};
 
 use tailbound_ledger::{Ledger, Standing, Steady};
-use tailbound_planner::Withdrawals;
-use tailbound_wire::{Absence, Absences};
+use tailbound_planner::Silences;
+use tailbound_wire::Absence;
 use tokio::{
     sync::{Mutex, watch},
     time::{Instant, sleep},
@@ -22,12 +22,12 @@ const REST_FACTOR: u32 = 4;
 /// A longer time between two is a pause, after which the ledger may catch up in short steps while the hearing is stale.
 const LONGEST_STEP: Duration = Duration::from_secs(2);
 
-/// The endpoints that silence has taken away.
+/// What the last look found, and whether it is recent enough to answer by.
 #[derive(Default)]
 pub struct Withdrawn {
-    latest: watch::Sender<Arc<Withdrawals>>,
-    /// What the last look found. It is held through a look, so that none overtakes a later one.
-    absences: Mutex<Absences>,
+    latest: watch::Sender<Arc<Silences>>,
+    /// Held through a look, so that none overtakes a later one.
+    looking: Mutex<()>,
     /// The ledger's time up to which the looks have kept step with it since the peers were asked, and when.
     followed: parking_lot::Mutex<Option<(Steady, Instant)>>,
     /// Held while they are asked, so that waiting requests share the answer.
@@ -46,6 +46,13 @@ impl Withdrawn {
     }
 }
 
+impl super::Measurements {
+    /// What the last look found.
+    pub fn silences(&self) -> Arc<Silences> {
+        self.withdrawn.latest.borrow().clone()
+    }
+}
+
 /// Runs for as long as the server does.
 pub async fn follow(replica: Arc<Replica>) {
     loop {
@@ -55,12 +62,9 @@ pub async fn follow(replica: Arc<Replica>) {
     }
 }
 
-/// The withdrawals, now and as they change. A server that has just started, or was away, first learns
+/// The silences, now and as they change. A server that has just started, or was away, first learns
 /// from its peers which of the hosts in `ledger` are dead, and judges again by a ledger as late.
-pub async fn subscribe(
-    replica: &Arc<Replica>,
-    ledger: &Ledger,
-) -> watch::Receiver<Arc<Withdrawals>> {
+pub async fn subscribe(replica: &Arc<Replica>, ledger: &Ledger) -> watch::Receiver<Arc<Silences>> {
     let (withdrawn, now) = (&replica.measurements.withdrawn, ledger.stamp().steady);
     if !withdrawn.has_followed(now) {
         let _asking = withdrawn.asking.lock().await;
@@ -81,30 +85,30 @@ async fn ask_peers(replica: &Replica, ledger: &Ledger) {
             Standing::Forgotten => {}
         }
     }
-    replica.hub.ask_peers().await;
+    replica.hub.consult_peers().await;
 }
 
 async fn look(replica: &Arc<Replica>) {
     let withdrawn = &replica.measurements.withdrawn;
-    let mut before = withdrawn.absences.lock().await;
+    let _looking = withdrawn.looking.lock().await;
+    let before = withdrawn.latest.borrow().clone();
     let (server, earlier) = (replica.clone(), before.clone());
     let decide = move || {
-        let (mut absences, ledger) = (server.hub.absences(), server.applied());
+        let (absences, ledger) = (server.hub.absences(), server.applied());
         let late = server.hub.late().into_iter().collect();
         let latest = server.measurements.survey(&ledger, |survey| {
-            let back = survey.prolong(&earlier, &mut absences, |host| server.hub.heard_start(host));
-            survey.withdrawals(&absences, &back, &late)
+            survey.silences(&earlier, absences, late, |host| server.hub.heard_start(host))
         });
-        (absences, latest, ledger.stamp().steady)
+        (latest, ledger.stamp().steady)
     };
-    let Ok((absences, latest, now)) = tokio::task::spawn_blocking(decide).await else { return };
-    for (host, absence) in absences.iter().filter(|(host, it)| before.get(*host) != Some(it)) {
+    let Ok((latest, now)) = tokio::task::spawn_blocking(decide).await else { return };
+    let is_new = |(host, absence): &(_, _)| before.absences.get(*host) != Some(*absence);
+    for (host, absence) in latest.absences.iter().filter(is_new) {
         if *absence == Absence::Own {
             tracing::info!("{host} is silent; its endpoints go, where others can take over");
         }
     }
-    *before = absences;
-    if **withdrawn.latest.borrow() != latest {
+    if *before != latest {
         withdrawn.latest.send_replace(Arc::new(latest));
     }
     if withdrawn.has_followed(now) {

@@ -10,10 +10,10 @@ use tailbound_planner::Survey;
 use tailbound_wire::{Digest, Throttle};
 
 use super::{
-    services,
+    services, teams,
     writer::{Writer, by},
 };
-use crate::{fleet, replica::Replica};
+use crate::{fleet, http::Scope, replica::Replica};
 
 /// Two windows over a target, and then the five seconds within which the floor is due.
 const FLOOR_OVERDUE: u8 = 7;
@@ -23,6 +23,7 @@ pub struct Scrape {
     pub replica: Arc<Replica>,
     /// Absent without a quorum, so that old figures never pass for the present ones.
     pub ledger: Option<Arc<Ledger>>,
+    pub scope: Scope,
 }
 
 impl fmt::Debug for Scrape {
@@ -33,7 +34,7 @@ impl fmt::Debug for Scrape {
 
 impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let (mut out, replica) = (Writer(encoder), &*self.replica);
+        let (mut out, replica) = (Writer::new(encoder, self.scope.clone()), &*self.replica);
         server(&mut out, replica)?;
         let help = "1 if this server reached a majority during this scrape.";
         out.gauge("server_has_quorum", help, self.ledger.is_some().into())?;
@@ -42,6 +43,7 @@ impl Collector for Scrape {
             let fleet = fleet::summarise(replica, &survey);
             hosts(&mut out, &fleet, &survey)?;
             work(&mut out, &fleet, survey.ledger)?;
+            teams::write(&mut out, survey.ledger)?;
             services::write(&mut out, &fleet, survey.ledger, replica.hub.totals())
         })
     }

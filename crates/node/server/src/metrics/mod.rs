@@ -2,6 +2,7 @@
 
 mod cluster;
 mod services;
+mod teams;
 mod writer;
 
 use std::{sync::Arc, time::Duration};
@@ -140,15 +141,15 @@ impl LaneMeter {
 
 pub async fn scrape(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, confirmed, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, confirmed, scope, .. }): Extension<Cleared>,
     headers: HeaderMap,
 ) -> ApiResult<([(HeaderName, &'static str); 1], Vec<u8>)> {
     let accept = headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok());
     let protobuf = accept.is_some_and(|accept| accept.contains("application/vnd.google.protobuf"));
     let body = aside(move || {
-        let ledger = confirmed.then_some(ledger);
+        let ledger = Some(ledger).filter(|it| confirmed && replica.forming(it).is_none());
         let mut registry = replica.metrics.registry();
-        registry.register_collector(Box::new(cluster::Scrape { replica, ledger }));
+        registry.register_collector(Box::new(cluster::Scrape { replica, ledger, scope }));
         if protobuf {
             return prometheus_protobuf::encode_to_vec(&registry).map_err(ApiError::internal);
         }

@@ -7,11 +7,11 @@ use prometheus_client::{
     metrics::MetricType,
 };
 use tailbound_api::{Fleet, PromiseStatus};
-use tailbound_hierarchy::{ALL_BATCH, Attempts, Cell};
-use tailbound_ledger::Ledger;
+use tailbound_hierarchy::{ALL_BATCH, Attempts, Cell, called};
+use tailbound_ledger::{Job, Ledger};
 use tailbound_model::{Class, JobId, Target};
 use tailbound_planner::NO_REQUESTS;
-use tailbound_sketch::{Bucket, SCALE, Summary};
+use tailbound_sketch::{Bucket, SCALE, Series, Summary, Tally};
 
 use super::writer::{Labels, Writer, by};
 use crate::{fleet::WORST_FIRST, views};
@@ -20,13 +20,25 @@ use crate::{fleet::WORST_FIRST, views};
 /// of the sketch's own buckets, so these counts are exact too.
 const CLASSIC_EXPONENTS: std::ops::RangeInclusive<i32> = -10..=4;
 
-/// A guaranteed or reserved job, and its requests since this server started.
+/// A service, and its requests since this server started.
 struct Service<'a> {
     labels: Labels,
     targets: &'a [Target],
     requests: Summary,
     at_port: u64,
     unread: u64,
+}
+
+impl<'a> Service<'a> {
+    fn new(job: &'a Job, series: &Series) -> Self {
+        Self {
+            labels: by("service", job.name()),
+            targets: job.spec().template.promise.as_ref().map_or(&[], |promise| &promise.targets),
+            requests: series.requests().clone(),
+            at_port: series.at_port(),
+            unread: series.unread(),
+        }
+    }
 }
 
 pub fn write(
@@ -37,18 +49,23 @@ pub fn write(
 ) -> fmt::Result {
     standings(out, &fleet.promises)?;
     replicas(out, &fleet.promises, ledger)?;
+    let restarts = views::services(ledger).map(|job| {
+        (
+            by("service", job.name()),
+            ledger.tasks_of(job).map(|(task, _)| u64::from(task.restarts)).sum::<u64>() as f64,
+        )
+    });
+    out.gauges(
+        "service_restarts",
+        "How often its present replicas have been restarted.",
+        restarts,
+    )?;
     let mut totals: BTreeMap<_, _> = totals.into_iter().collect();
     batch(out, totals.remove(&ALL_BATCH).unwrap_or_default().attempts)?;
     let services = views::services(ledger).filter_map(|job| {
-        let promise = job.spec().template.promise.as_ref();
         let series = totals.remove(&job.id).unwrap_or_default().series;
-        (promise.is_some() || !series.is_empty()).then(|| Service {
-            labels: by("service", job.name()),
-            targets: promise.map_or(&[], |promise| &promise.targets),
-            requests: series.requests().clone(),
-            at_port: series.at_port(),
-            unread: series.unread(),
-        })
+        (job.spec().template.promise.is_some() || !series.is_empty())
+            .then(|| Service::new(job, &series))
     });
     let services: Vec<_> = services.collect();
     objectives(out, &services)?;
@@ -68,7 +85,23 @@ pub fn write(
         counts.map(|(source, count)| ([labels.clone(), by("source", source)].concat(), count))
     });
     out.counters("service_requests", "Requests, by what timed them.", sources)?;
-    latencies(out, &services)
+    let help = "Requests from arrival to answer, over all replicas.";
+    latencies(out, ("service_latency_seconds", help), &services)?;
+    let as_called = views::services(ledger)
+        .filter_map(|job| Some(Service::new(job, &totals.get(&called(job.id))?.series)));
+    callers(out, &Vec::from_iter(as_called))
+}
+
+/// Of the services that routers call, whatever their class.
+fn callers(out: &mut Writer, services: &[Service]) -> fmt::Result {
+    let errors = services.iter().map(|service| (service.labels.clone(), service.requests.errors()));
+    out.counters("caller_errors", "Requests that failed, as routers saw them.", errors)?;
+    let total = tallies(services).map(|(labels, tally)| (labels, tally.judged));
+    out.counters("caller_requests", "Requests that routers judged against the target.", total)?;
+    let good = tallies(services).map(|(labels, tally)| (labels, tally.judged - tally.missed));
+    out.counters("caller_good_requests", "Those that were on time and did not fail.", good)?;
+    let help = "Requests from their caller's router to the start of their answer.";
+    latencies(out, ("caller_latency_seconds", help), services)
 }
 
 fn batch(out: &mut Writer, attempts: Attempts) -> fmt::Result {
@@ -140,13 +173,17 @@ fn replicas(out: &mut Writer, promises: &[PromiseStatus], ledger: &Ledger) -> fm
     out.gauges("service_replicas_wanted", "Replicas wanted.", wanted)
 }
 
-fn objectives(out: &mut Writer, services: &[Service]) -> fmt::Result {
-    let tallies = services.iter().flat_map(|service| {
+fn tallies(services: &[Service]) -> impl Iterator<Item = (Labels, Tally)> + Clone {
+    services.iter().flat_map(|service| {
         service.targets.iter().map(|&target| {
             let labels = [service.labels.clone(), by("target", target.quantile)].concat();
             (labels, service.requests.tally_of_quantile(target))
         })
-    });
+    })
+}
+
+fn objectives(out: &mut Writer, services: &[Service]) -> fmt::Result {
+    let tallies = tallies(services);
     let gauge = |value: fn(Target) -> f64| {
         tallies.clone().map(move |(labels, it)| (labels, value(it.target)))
     };
@@ -166,13 +203,9 @@ fn objectives(out: &mut Writer, services: &[Service]) -> fmt::Result {
     out.counters("promise_good_requests", "Requests that were on time and not seen to fail.", good)
 }
 
-fn latencies(out: &mut Writer, services: &[Service]) -> fmt::Result {
-    let (name, help) = (
-        "tailbound_service_latency_seconds",
-        "Requests from arrival to answer, over all replicas.",
-    );
-    let mut family = out.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
-    for Service { labels, requests, .. } in services {
+fn latencies(out: &mut Writer, (name, help): (&str, &str), services: &[Service]) -> fmt::Result {
+    let series = services.iter().map(|service| (service.labels.clone(), &service.requests));
+    out.family((name, help, MetricType::Histogram), series, |mut out, requests| {
         let sparse = Sparse::of(requests);
         let native = NativeHistogram {
             schema: SCALE,
@@ -183,15 +216,8 @@ fn latencies(out: &mut Writer, services: &[Service]) -> fmt::Result {
             created: None,
         };
         let (sum, count) = (requests.sum().as_secs_f64(), requests.count());
-        family.encode_family(labels)?.encode_histogram_with_native::<NoLabelSet>(
-            sum,
-            count,
-            &classic(requests),
-            None,
-            native,
-        )?;
-    }
-    Ok(())
+        out.encode_histogram_with_native::<NoLabelSet>(sum, count, &classic(requests), None, native)
+    })
 }
 
 /// Each classic bucket's upper edge and its own count; the encoder accumulates them.

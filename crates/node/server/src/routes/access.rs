@@ -4,21 +4,18 @@ use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State, http::StatusCode};
 use tailbound_api::{
-    Committed, IssuedToken, NewSecret, NewToken, SecretInfo, SecretList, TokenInfo, TokenList,
+    Committed, IssuedToken, NewSecret, NewToken, Role, SecretInfo, SecretList, TokenInfo, TokenList,
 };
-use tailbound_ledger::{AccessChange, Token};
-use tailbound_model::{JobName, UnixMillis};
+use tailbound_ledger::{AccessChange, RecoveryStep, Refusal, Token};
+use tailbound_model::{Name as Label, SecretKey, TeamName, UnixMillis};
 use tailbound_planner::Request;
 
 use super::write::Write;
 use crate::{
     credentials,
-    http::{ApiError, ApiResult, Cleared, Input, Name},
+    http::{ApiError, ApiResult, Cleared, Input, Name, Scope},
     replica::Replica,
 };
-
-/// Tokens and secrets follow the same naming rule as jobs.
-type Label = JobName;
 
 /// Linux refuses to start a process with a variable of 128 KiB.
 const MAX_SECRET_BYTES: usize = 64 << 10;
@@ -35,10 +32,15 @@ pub fn expiry(now: UnixMillis, ttl_seconds: u64) -> ApiResult<UnixMillis> {
 }
 
 pub async fn list_tokens(Extension(cleared): Extension<Cleared>) -> Json<TokenList> {
-    let tokens = cleared.ledger.access().tokens.values().map(|token| TokenInfo {
+    let tokens = cleared.ledger.access().tokens.iter();
+    let only = cleared.scope.team();
+    let tokens = tokens.filter(|(_, token)| only.is_none() || token.team.as_ref() == only);
+    let tokens = tokens.map(|(hash, token)| TokenInfo {
         name: token.name.clone(),
         role: credentials::api_role(token.role),
         expires: token.expires.map(UnixMillis::seconds),
+        suspended: cleared.ledger.is_suspended(hash),
+        team: token.team.clone(),
     });
     let mut tokens: Vec<_> = tokens.collect();
     tokens.sort_by(|a, b| a.name.cmp(&b.name));
@@ -64,6 +66,7 @@ pub async fn create_token(
         role: credentials::ledger_role(new.role),
         created: now,
         expires: new.ttl_seconds.map(|ttl| expiry(now, ttl)).transpose()?,
+        team: confinement(&write.cleared.scope, &new)?,
     };
     let change = AccessChange::AddToken(credentials::hash(text_of(&token)), token);
     let meaning = (&new, credentials::hash(format!("{nonce} {authority}")));
@@ -74,8 +77,32 @@ pub async fn create_token(
     Ok(Json(IssuedToken { token: text_of(first), expires: first.expires.map(UnixMillis::seconds) }))
 }
 
+/// The team of a new token, or `None` for all.
+fn confinement(scope: &Scope, new: &NewToken) -> ApiResult<Option<TeamName>> {
+    let scope = new.team.clone().map_or(Ok(scope.clone()), |team| scope.naming(team))?;
+    match scope.team() {
+        Some(_) if new.all_teams => {
+            scope.allow(None)?;
+            Err(ApiError::invalid("all_teams", "give `team` or `all_teams`, not both"))
+        }
+        None if new.all_teams || new.role == Role::Admin => Ok(None),
+        team => Ok(Some(team.cloned().unwrap_or_default())),
+    }
+}
+
 pub async fn revoke_token(write: Write, Name(name): Name<Label>) -> ApiResult<Json<Committed>> {
-    write.simply(Request::Access(AccessChange::RevokeToken(name.to_string())), ()).await
+    let Cleared { ledger, scope, .. } = &write.cleared;
+    // A token that is gone has no team, and the request may be a repeat.
+    let is_gone = || ledger.access().tokens.values().all(|token| token.name != name.as_str());
+    let request = match scope.own().is_some() && is_gone() {
+        true => Request::Refused(Refusal::Invalid(format!("there is no token named {name}"))),
+        false => Request::Access(AccessChange::RevokeToken(name.to_string())),
+    };
+    write.simply(request, ()).await
+}
+
+pub async fn resume_tokens(write: Write) -> ApiResult<Json<Committed>> {
+    write.simply(Request::Access(AccessChange::Recover(RecoveryStep::ResumeTokens)), ()).await
 }
 
 pub async fn list_secrets(Extension(cleared): Extension<Cleared>) -> Json<SecretList> {
@@ -85,7 +112,7 @@ pub async fn list_secrets(Extension(cleared): Extension<Cleared>) -> Json<Secret
 
 pub async fn set_secret(
     write: Write,
-    Name(name): Name<Label>,
+    Name(name): Name<SecretKey>,
     body: ApiResult<Input<NewSecret>>,
 ) -> ApiResult<Json<Committed>> {
     // The parser's own message would quote what it found.
@@ -97,10 +124,14 @@ pub async fn set_secret(
         let fix = format!("give at most {MAX_SECRET_BYTES} bytes with no NUL; encode binary data");
         return Err(ApiError::invalid("value", fix));
     }
-    let change = AccessChange::SetSecret(name.to_string(), new.value.clone());
+    super::gateways::check_new_secret(&write.cleared.ledger, &name, &new.value)?;
+    let change = AccessChange::SetSecret(name, new.value.clone());
     write.simply(Request::Access(change), &new).await
 }
 
-pub async fn remove_secret(write: Write, Name(name): Name<Label>) -> ApiResult<Json<Committed>> {
-    write.simply(Request::Access(AccessChange::RemoveSecret(name.to_string())), ()).await
+pub async fn remove_secret(
+    write: Write,
+    Name(name): Name<SecretKey>,
+) -> ApiResult<Json<Committed>> {
+    write.simply(Request::Access(AccessChange::RemoveSecret(name)), ()).await
 }

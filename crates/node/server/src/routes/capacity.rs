@@ -7,7 +7,7 @@ use tailbound_api::{
     Capacity, CapacityPoint, CapacityQuery, CurvePoint, RateRange, ReplicasNeeded,
 };
 use tailbound_ledger::Job;
-use tailbound_model::JobName;
+use tailbound_model::JobKey;
 use tailbound_planner::Survey;
 
 use super::find_job;
@@ -19,7 +19,7 @@ use crate::{
 pub async fn read(
     State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
-    Name(name): Name<JobName>,
+    Name(name): Name<JobKey>,
     Query(query): Query<CapacityQuery>,
 ) -> ApiResult<Response> {
     json_aside(move || {

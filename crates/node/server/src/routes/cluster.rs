@@ -9,8 +9,9 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
-use tailbound_api::{Cluster, Committed, Health, Member};
+use tailbound_api::{Cluster, Committed, Expectation, Health, Member};
 use tailbound_consensus::BackupError;
+use tailbound_ledger::{AccessChange, Refusal};
 use tailbound_planner::Request;
 use tailbound_transport::{NodeName, Peer, Role};
 use tokio::sync::Mutex;
@@ -18,8 +19,8 @@ use tokio_util::io::ReaderStream;
 
 use super::write::Write;
 use crate::{
-    epochs, fleet,
-    http::{self, ApiError, ApiResult, Cleared, Name, json_aside},
+    epochs, erasure, fleet, formation,
+    http::{self, ApiError, ApiResult, Cleared, Input, Name, json_aside},
     replica::Replica,
     revocations, views,
 };
@@ -27,6 +28,9 @@ use crate::{
 const COPY_AWAITED: std::time::Duration = std::time::Duration::from_secs(2);
 const COPYING: &str =
     "is still copying the latency history, which it asks for at its peers' feed ports";
+
+/// Each change of the count or the members is checked against the other.
+static RESIZING: Mutex<()> = Mutex::const_new(());
 
 pub async fn read(
     State(replica): State<Arc<Replica>>,
@@ -41,20 +45,25 @@ pub async fn read(
         leader: replica.leader_name().ok_or_else(ApiError::electing)?,
         server: replica.me.name.clone(),
         index: ledger.version().index,
+        cluster_version: ledger.cluster_version(),
         tasks: views::counts(ledger.counts()),
         job_records: ledger.record_count() as u64,
         job_record_bytes: ledger.record_bytes() as u64,
         members: members.collect(),
+        expected_servers: ledger.access().servers,
+        unerased: ledger.access().unerased.keys().cloned().collect(),
     }))
 }
 
 pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
     let status = replica.consensus.status();
-    let epoch = replica.applied().version().epoch;
+    let ledger = replica.applied();
+    let (epoch, erased) = (ledger.version().epoch, erasure::is_done(replica.folder.dir.path()));
     let forks = replica.folder.forks.iter().filter(|path| path.exists());
     Json(Health {
         server: replica.me.name.clone(),
         version: env!("CARGO_PKG_VERSION").into(),
+        cluster_version: tailbound_model::cluster_version::LATEST,
         peer_address: replica.me.peer_address.clone(),
         leader: replica.leader_name(),
         index: status.applied_index,
@@ -66,7 +75,8 @@ pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
             .or_else(|| replica.hub.is_copying_history().then(|| format!("it {COPYING}"))),
         forks: forks.map(|path| path.display().to_string()).collect(),
         later_epoch: epochs::followed_instead(&replica),
-        hold: status.hold.map(|hold| hold.to_string()),
+        hold: status.hold.map(|hold| hold.to_string()).or_else(|| replica.forming(&ledger)),
+        erased,
     })
 }
 
@@ -85,30 +95,69 @@ pub async fn remove_member(
     mut write: Write,
     Name(name): Name<NodeName>,
 ) -> ApiResult<Json<Committed>> {
+    let _one_at_a_time = RESIZING.lock().await;
     let members = replica.consensus.members();
-    if !members.iter().any(|seat| seat.member.name == name.as_str()) {
+    let Some(leaving) = members.iter().find(|seat| seat.member.name == name.as_str()) else {
         let message = format!(
             "there is no server named {name}; `tailbound cluster members` lists them. If its \
              removal was cut short, finish with `tailbound revoke server {name}`"
         );
         return Err(ApiError::not_found(message));
+    };
+    let left = replica.voters() - usize::from(leaving.voter);
+    if let Some(servers) = replica.applied().access().servers
+        && (1..formation::needed(servers)).contains(&left)
+    {
+        let message = format!(
+            "this cluster is meant to have {servers} servers, and would stop serving with {left}; add \
+             another first, or run `tailbound cluster expect {left}`"
+        );
+        return Err(Refusal::InUse(message).into());
     }
     // Only a leader can write the revocation, so the preflight must take this request to the next one.
     if replica.me.name == name.as_str() && members.iter().filter(|seat| seat.voter).count() > 1 {
         tokio::spawn(async move { replica.consensus.hand_over().await });
         return Err(ApiError::no_quorum(format!("{name} is handing over the lead")));
     }
-    // The one that leaves may have the only copy.
-    if tokio::time::timeout(COPY_AWAITED, replica.hub.history_copied()).await.is_err() {
+    // The one that leaves may have the only copy. If it is down too, waiting would keep it for ever.
+    let is_up = async || {
+        let dial = tokio::net::TcpStream::connect(&leaving.member.peer_address);
+        matches!(tokio::time::timeout(COPY_AWAITED, dial).await, Ok(Ok(_)))
+    };
+    if tokio::time::timeout(COPY_AWAITED, replica.hub.history_copied()).await.is_err()
+        && is_up().await
+    {
         return Err(ApiError::no_quorum(format!("{} {COPYING}", replica.me.name)));
     }
     replica.consensus.remove(name.as_str()).await?;
     write.cleared.deadline = http::deadline(&Default::default());
+    let (server, address) = (name.to_string(), leaving.member.api_address.clone());
+    let awaited = Request::Access(AccessChange::AwaitErasure { server, address });
+    let noted = replica.submit(awaited, None, None, None, write.cleared.deadline);
     let node = Peer { role: Role::Server, name };
-    let revoked = write.simply(Request::Access(revocations::of(&node)), ()).await;
-    revoked.map_err(|_| {
+    let revoked =
+        tokio::try_join!(noted, write.simply(Request::Access(revocations::of(&node)), ()));
+    revoked.map(|(_, committed)| committed).map_err(|_| {
         ApiError::unknown(format!("{node} is removed; finish with `tailbound revoke {node}`"))
     })
+}
+
+pub async fn expect(
+    State(replica): State<Arc<Replica>>,
+    write: Write,
+    Input(expected): Input<Expectation>,
+) -> ApiResult<Json<Committed>> {
+    let _one_at_a_time = RESIZING.lock().await;
+    let (servers, voters) = (expected.servers, replica.voters());
+    if voters < formation::needed(servers) {
+        let fix = format!("{voters} is no majority of {servers}; add servers first");
+        return Err(ApiError::invalid("servers", fix));
+    }
+    write.simply(Request::Access(AccessChange::ExpectServers(servers)), expected).await
+}
+
+pub async fn erased(write: Write, Name(name): Name<NodeName>) -> ApiResult<Json<Committed>> {
+    write.simply(Request::Access(AccessChange::Erased(name.to_string())), ()).await
 }
 
 pub async fn snapshot(
@@ -116,13 +165,15 @@ pub async fn snapshot(
     Extension(cleared): Extension<Cleared>,
 ) -> ApiResult<Response> {
     static WRITING: Mutex<()> = Mutex::const_new(());
-    let _only_one =
-        WRITING.try_lock().map_err(|_| ApiError::overloaded("backup in progress", 1))?;
-    let file =
-        replica.consensus.backup(replica.folder.dir.path()).await.map_err(|error| match error {
-            BackupError::Refused(refusal) => refusal.into(),
-            BackupError::Storage(error) => ApiError::internal(error),
-        })?;
+    let only_one = WRITING.try_lock().map_err(|_| ApiError::overloaded("backup in progress", 1))?;
+    // The writing goes on if the client leaves.
+    let written = tokio::spawn(async move {
+        (replica.consensus.backup(replica.folder.dir.path()).await, only_one).0
+    });
+    let file = written.await.map_err(ApiError::internal)?.map_err(|error| match error {
+        BackupError::Refused(refusal) => refusal.into(),
+        BackupError::Storage(error) => ApiError::internal(error),
+    })?;
     let file = tokio::fs::File::from_std(file);
     let length = file.metadata().await.map_err(ApiError::internal)?.len();
     tracing::info!(target: "audit", token = cleared.caller, "took a backup");

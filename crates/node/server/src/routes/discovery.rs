@@ -11,16 +11,16 @@ use rayon::prelude::*;
 use serde::Serialize;
 use tailbound_api::{Endpoint, Endpoints, ServiceQuery, TargetQuery, WatchQuery};
 use tailbound_ledger::{Job, Ledger};
-use tailbound_model::{Class, HostName, JobName};
-use tailbound_planner::Withdrawals;
+use tailbound_model::{Class, HostName, JobKey};
+use tailbound_planner::{Silences, Survey};
+use tailbound_transport::clock;
 
 use super::{
     find_job,
     watch::{Watch, patience},
 };
 use crate::{
-    credentials,
-    http::{ApiResult, Cleared, Name, Query, aside, json_aside, one_by_one},
+    http::{ApiResult, Cleared, Name, Query, Scope, aside, json_aside, one_by_one},
     measurements::withdrawals,
     replica::Replica,
     views,
@@ -34,7 +34,7 @@ const FEW_TASKS: usize = 100;
 pub async fn endpoints(
     State(replica): State<Arc<Replica>>,
     Extension(cleared): Extension<Cleared>,
-    Name(name): Name<JobName>,
+    Name(name): Name<JobKey>,
     Query(query): Query<WatchQuery>,
 ) -> ApiResult<Json<Endpoints>> {
     let mut watch = Watch::new(&replica, patience(query.wait, DEFAULT_WAIT)?);
@@ -42,8 +42,8 @@ pub async fn endpoints(
     let mut ledger = Ledger::clone(&cleared.ledger);
     drop(cleared);
     loop {
-        let withdrawn = withdrawals.borrow_and_update().clone();
-        let answer = look(ledger, withdrawn, &name).await?;
+        let silences = withdrawals.borrow_and_update().clone();
+        let answer = look(&replica, ledger, silences, &name).await?;
         if query.tag.as_ref() != Some(&answer.tag) {
             return Ok(Json(answer));
         }
@@ -58,19 +58,22 @@ pub async fn endpoints(
 }
 
 /// A small job's endpoints wait for no reader, and a large one's hold up no write.
-async fn look(ledger: Ledger, withdrawn: Arc<Withdrawals>, name: &JobName) -> ApiResult<Endpoints> {
-    if find_job(&ledger, name)?.live.len() <= FEW_TASKS {
-        return tagged(&ledger, &withdrawn, name);
-    }
-    let name = name.clone();
-    aside(move || tagged(&ledger, &withdrawn, &name)).await
-}
-
-fn tagged(ledger: &Ledger, withdrawn: &Withdrawals, name: &JobName) -> ApiResult<Endpoints> {
-    let endpoints: Vec<Endpoint> =
-        views::endpoints(ledger, withdrawn, find_job(ledger, name)?).collect();
-    let json = serde_json::to_vec(&endpoints).expect("endpoints are plain data");
-    Ok(Endpoints { job: name.clone(), tag: hex::encode(&credentials::hash(json)[..8]), endpoints })
+async fn look(
+    replica: &Arc<Replica>,
+    ledger: Ledger,
+    silences: Arc<Silences>,
+    name: &JobKey,
+) -> ApiResult<Endpoints> {
+    let is_small = find_job(&ledger, name)?.live.len() <= FEW_TASKS;
+    let (replica, name) = (replica.clone(), name.clone());
+    let list = move || {
+        let measurements = &replica.measurements;
+        Ok(measurements
+            .survey(&ledger, |it| measurements.listings.of(&it, &silences, &name))
+            .shown
+            .clone())
+    };
+    if is_small { list() } else { aside(list).await }
 }
 
 /// Traefik's dynamic configuration. It holds services only: which of them face the world is for
@@ -83,7 +86,7 @@ struct Traefik {
 
 #[derive(Serialize)]
 struct TraefikHttp {
-    services: BTreeMap<JobName, TraefikService>,
+    services: BTreeMap<JobKey, TraefikService>,
 }
 
 #[derive(Serialize)]
@@ -104,30 +107,45 @@ struct TraefikServer {
 
 pub async fn traefik(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, scope, .. }): Extension<Cleared>,
     Query(query): Query<ServiceQuery>,
 ) -> ApiResult<Response> {
-    let withdrawn = withdrawals::subscribe(&replica, &ledger).await.borrow().clone();
+    let silences = withdrawals::subscribe(&replica, &ledger).await.borrow().clone();
     json_aside(move || {
+        let fleet = replica.measurements.fleet();
+        let survey = Survey { ledger: &ledger, fleet: &fleet, now: clock::now() };
         let service = |job: &Job| {
-            let servers = views::endpoints(&ledger, &withdrawn, job)
+            let listing = replica.measurements.listings.of(&survey, &silences, job.name());
+            let servers = listing
+                .shown
+                .endpoints
+                .iter()
                 .map(|endpoint| TraefikServer { url: format!("http://{}", endpoint.address) });
             let load_balancer = TraefikBalancer { servers: servers.collect() };
             (job.name().clone(), TraefikService { load_balancer })
         };
         let services: BTreeMap<_, _> =
-            chosen(&ledger, query.jobs.as_deref()).map(service).collect();
+            chosen(&ledger, &scope, query.jobs.as_deref())?.map(service).collect();
         Ok(Traefik { http: (!services.is_empty()).then_some(TraefikHttp { services }) })
     })
     .await
 }
 
 /// The running services that the `jobs` parameter names, or else all of them.
-fn chosen<'a>(ledger: &'a Ledger, jobs: Option<&'a str>) -> impl ParallelIterator<Item = &'a Job> {
-    let names: Option<BTreeSet<_>> = jobs.map(|list| list.split(',').map(str::trim).collect());
-    let is_named =
-        |job: &&Job| names.as_ref().is_none_or(|names| names.contains(job.name().as_str()));
-    one_by_one(views::services(ledger).filter(is_named).collect())
+fn chosen<'a>(
+    ledger: &'a Ledger,
+    scope: &Scope,
+    jobs: Option<&str>,
+) -> ApiResult<impl ParallelIterator<Item = &'a Job> + use<'a>> {
+    let names = jobs.map(|list| {
+        let names = list.split(',').filter_map(|name| name.trim().parse().ok());
+        names.map(|name| scope.resolve(&name)).collect::<ApiResult<BTreeSet<_>>>()
+    });
+    let names = names.transpose()?;
+    let is_named = |job: &&Job| {
+        scope.shows(job.name().team()) && names.as_ref().is_none_or(|it| it.contains(job.name()))
+    };
+    Ok(one_by_one(views::services(ledger).filter(is_named).collect()))
 }
 
 /// One entry of Prometheus's `http_sd`.
@@ -139,7 +157,7 @@ struct TargetGroup {
 
 #[derive(Serialize)]
 struct TargetLabels {
-    tailbound_job: JobName,
+    tailbound_job: JobKey,
     tailbound_host: HostName,
     #[serde(rename = "__meta_tailbound_task")]
     task: String,
@@ -149,13 +167,20 @@ struct TargetLabels {
 
 pub async fn prometheus(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, scope, .. }): Extension<Cleared>,
     Query(query): Query<TargetQuery>,
 ) -> ApiResult<Response> {
-    let withdrawn = withdrawals::subscribe(&replica, &ledger).await.borrow().clone();
+    let silences = withdrawals::subscribe(&replica, &ledger).await.borrow().clone();
     json_aside(move || {
-        let groups = chosen(&ledger, query.jobs.as_deref()).flat_map_iter(|job| {
-            views::endpoints(&ledger, &withdrawn, job)
+        let fleet = replica.measurements.fleet();
+        let survey = Survey { ledger: &ledger, fleet: &fleet, now: clock::now() };
+        let groups = chosen(&ledger, &scope, query.jobs.as_deref())?.flat_map_iter(|job| {
+            let listing = replica.measurements.listings.of(&survey, &silences, job.name());
+            listing
+                .shown
+                .endpoints
+                .clone()
+                .into_iter()
                 .filter_map(|at| target_group(job, at, query.port.as_deref()))
         });
         Ok(groups.collect::<Vec<_>>())

@@ -19,6 +19,7 @@ use tailbound_transport::{
     enrol::{Basis, Claim, JoinRequest, Names},
     parse_label, revocation,
 };
+use tailbound_wire::SECRETS_WITHOUT_ROOT;
 use tokio::{task::spawn_blocking, time::Instant};
 
 use super::{access::expiry, write::Write};
@@ -78,6 +79,7 @@ fn role_of(role: NodeRole) -> Role {
         NodeRole::Server => Role::Server,
         NodeRole::Relay => Role::Relay,
         NodeRole::Agent => Role::Agent,
+        NodeRole::Gateway => Role::Gateway,
     }
 }
 
@@ -107,7 +109,7 @@ fn is_in_use(replica: &Replica, ledger: &Ledger, node: &Peer) -> bool {
     match node.role {
         Role::Server => replica.consensus.members().iter().any(|seat| seat.member.name == name),
         Role::Agent => ledger.host_named(name).is_some(),
-        Role::Relay => false,
+        Role::Relay | Role::Gateway => false,
     }
 }
 
@@ -135,6 +137,9 @@ pub async fn join(
         || claim.basis == Basis::BoundToken && claim.role != Role::Server
     {
         let ledger = replica.confirmed().await?;
+        if claim.role != Role::Server {
+            replica.check_formed(&ledger)?;
+        }
         if let Some(leaders_answer) = replica.forward(&parts, &body).await {
             return Ok(leaders_answer);
         }
@@ -143,6 +148,14 @@ pub async fn join(
         }
         claim.generation = enrol(&replica, &ledger, &claim, deadline).await?;
     }
+    if claim.role == Role::Server && ledger.access().servers.is_none() && replica.voters() == 1 {
+        tracing::warn!(
+            "a server is joining one that has served alone, whose disk from until now must never be \
+             put back. Once it has joined, run `tailbound cluster expect COUNT`"
+        );
+    }
+    // It is a permission, which the ledger now has, and fixes none of the host's labels.
+    claim.labels.retain(|key, value| (key.as_str(), value.as_str()) != SECRETS_WITHOUT_ROOT);
     let issue = move || {
         let issued = replica.folder.authority.get()?.issue(&claim, clock::wall());
         Ok(Json(issued.map_err(ApiError::internal)?).into_response())
@@ -183,7 +196,12 @@ async fn enrol(
             _ if in_use => return Err(name_taken(&peer)),
             _ => AccessChange::Enrol { node, key },
         };
-        writes.push(replica.submit(Request::Access(change), None, None, None, deadline));
+        writes.push(async move {
+            if replica.forming(ledger).is_some() {
+                return replica.commit_while_forming(change).await;
+            }
+            replica.submit(Request::Access(change), None, None, None, deadline).await.map(drop)
+        });
     }
     try_join_all(writes).await?;
     // A token that was made for one host, and gives no labels, leaves it those that it had.

@@ -36,13 +36,14 @@ pub async fn list(
 
 pub async fn read(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, scope, .. }): Extension<Cleared>,
     Name(name): Name<HostName>,
 ) -> ApiResult<Response> {
     json_aside(move || {
         let host = ledger.host_named(name.as_str()).ok_or(Refusal::UnknownHost(name))?;
         Ok(replica.measurements.survey(&ledger, |survey| {
             let blockers = survey.drain_blockers(host).into_iter();
+            let blockers = blockers.filter(|(job, _)| scope.shows(job.team()));
             let blockers = blockers.map(|(job, reason)| format!("{job}: {reason}"));
             let unknown = ledger.unknown_work(host).filter(|_| host.draining).map(String::from);
             let drain_blockers = blockers.chain(unknown).collect();

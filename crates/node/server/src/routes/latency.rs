@@ -1,17 +1,17 @@
 //! `GET /v1/jobs/NAME/latency`.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{Latency, LatencyQuery, LatencySeries, Source, TargetCount, Window};
-use tailbound_hierarchy::WindowQuery;
-use tailbound_model::{JobName, Quantile, Target};
+use tailbound_hierarchy::{WindowQuery, called};
+use tailbound_model::{JobKey, Quantile, Target};
 use tailbound_sketch::Which;
 
-use super::{find_job, with_record};
+use super::{find_job, history::vet, with_record};
 use crate::{
     expected,
-    http::{ApiError, ApiResult, Cleared, Name, Query, json_aside, paging},
+    http::{ApiError, ApiResult, Cleared, Name, Query, Turns, json_aside, paging},
     replica::Replica,
     views::millis,
 };
@@ -25,10 +25,13 @@ const PAGE_WINDOWS: usize = 3_600;
 /// In the year 5138. A larger time was surely given in milliseconds.
 const LATEST_TIME: f64 = 1e11;
 
+/// Each query takes a blocking thread. A read that waits for its server's start takes no turn.
+static QUERIES: LazyLock<Turns> = LazyLock::new(|| Turns::new(16));
+
 pub async fn read(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
-    Name(name): Name<JobName>,
+    Extension(Cleared { ledger, deadline, .. }): Extension<Cleared>,
+    Name(name): Name<JobKey>,
     Query(query): Query<LatencyQuery>,
 ) -> ApiResult<Response> {
     let ledger = with_record(ledger, &name);
@@ -42,22 +45,28 @@ pub async fn read(
     let to = to.unwrap_or(now);
     let from = paging::after(query.page.as_deref())?.or(from);
     let from = from.unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
-    replica.hub.caught_up().await;
+    let _a_peer_may_answer = replica.hub.caught_up(deadline).await;
     let started = expected::started(&ledger, job);
+    let changed = expected::changed(&ledger, job);
     let (job, template) = (job.id, job.spec().template.clone());
-    let which = match query.source.unwrap_or_default() {
-        LatencySeries::Requests => Which::Requests,
-        LatencySeries::Spans => Which::Spans,
+    let series = query.source.unwrap_or_default();
+    let (job, which, started) = match series {
+        LatencySeries::Requests => (job, Which::Requests, started),
+        LatencySeries::Spans => (job, Which::Spans, started),
+        LatencySeries::Callers => (called(job), Which::Requests, Vec::new()),
     };
-    let stored = replica
-        .hub
-        .latency(WindowQuery { job, from: from.min(to), to, step, which, started })
-        .await;
+    let asked = WindowQuery { job, from: from.min(to), to, step, which, started };
+    let hub = replica.hub.clone();
+    let (stored, settled) = QUERIES.run(async move { hub.latency(asked).await }).await?;
+    let provisional = vet(&replica, settled, query.provisional)?;
     json_aside(move || {
         let targets = template.promise.as_ref().map_or(&[][..], |promise| &promise.targets);
         let next = stored.get(PAGE_WINDOWS).map(|first_left_out| first_left_out.start.to_string());
-        let windows = stored.iter().take(PAGE_WINDOWS).map(|stored| window(stored, targets));
-        Ok(Latency { windows: windows.collect(), next })
+        // The history knows the targets of earlier versions only from their requests.
+        let promised = |start| if start < changed { &[][..] } else { targets };
+        let windows =
+            stored.iter().take(PAGE_WINDOWS).map(|it| window(it, series, promised(it.start)));
+        Ok(Latency { windows: windows.collect(), next, provisional })
     })
     .await
 }
@@ -82,8 +91,12 @@ pub fn time(field: &str, given: Option<f64>) -> ApiResult<Option<f64>> {
 }
 
 /// A window lists the targets that all its requests were judged against, which are those of the
-/// promise of its own time. So `over` is always exact.
-fn window(stored: &tailbound_hierarchy::Window, promised: &[Target]) -> Window {
+/// promise of its own time. So `over` is exact, but for the requests that are `unread`.
+fn window(
+    stored: &tailbound_hierarchy::Window,
+    series: LatencySeries,
+    promised: &[Target],
+) -> Window {
     let sketch = &stored.sketch;
     let quantile = |quantile| sketch.quantile(quantile).map(millis);
     let count = |target: Target, over, missed| TargetCount {
@@ -96,7 +109,10 @@ fn window(stored: &tailbound_hierarchy::Window, promised: &[Target]) -> Window {
     let targets = if sketch.is_empty() {
         promised.iter().map(|target| count(*target, 0, 0)).collect()
     } else {
-        let whole = sketch.tallies().iter().filter(|tally| tally.judged == sketch.count());
+        let whole = sketch
+            .tallies()
+            .iter()
+            .filter(|it| sketch.promised(it, stored.unread) == sketch.count());
         whole.map(|tally| count(tally.target, tally.over, tally.missed)).collect()
     };
     Window {
@@ -106,7 +122,8 @@ fn window(stored: &tailbound_hierarchy::Window, promised: &[Target]) -> Window {
         errors: sketch.errors(),
         missed: sketch.missed(),
         unread: stored.unread,
-        source: Source::of(stored.at_port, sketch.count()),
+        source: Source::of(stored.at_port, sketch.count())
+            .map(|source| if series == LatencySeries::Callers { Source::Callers } else { source }),
         p50_ms: quantile(Quantile::P50),
         p99_ms: quantile(Quantile::P99),
         p999_ms: quantile(Quantile::P999),

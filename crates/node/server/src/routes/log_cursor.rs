@@ -16,6 +16,8 @@ const MAX_OFFSETS: usize = 256;
 pub struct Cursor {
     /// A task that is not listed is read from its beginning.
     offsets: BTreeMap<TaskId, u64>,
+    /// Which log of its task each offset is in, where the host has said so.
+    logs: BTreeMap<TaskId, u16>,
     /// The newest task whose offset was dropped for want of room.
     forgotten: Option<TaskId>,
 }
@@ -28,7 +30,11 @@ impl Cursor {
                 match part.split_once('-')? {
                     (START, task) => cursor.forgotten = Some(TaskId(task.parse().ok()?)),
                     (task, offset) => {
-                        cursor.offsets.insert(TaskId(task.parse().ok()?), offset.parse().ok()?);
+                        let (task, mut parts) = (TaskId(task.parse().ok()?), offset.splitn(2, '.'));
+                        cursor.offsets.insert(task, parts.next()?.parse().ok()?);
+                        if let Some(log) = parts.next() {
+                            cursor.logs.insert(task, u16::from_str_radix(log, 16).ok()?);
+                        }
                     }
                 }
             }
@@ -41,6 +47,16 @@ impl Cursor {
 
     pub fn offset(&self, task: TaskId) -> u64 {
         self.offsets.get(&task).copied().unwrap_or(0)
+    }
+
+    pub fn log(&self, task: TaskId) -> Option<u16> {
+        self.logs.get(&task).copied()
+    }
+
+    /// Takes the log that each task's next offset is in.
+    pub fn in_logs(mut self, logs: impl Iterator<Item = (TaskId, u16)>) -> Self {
+        self.logs.extend(logs);
+        self
     }
 
     /// Whether the client may have some of the task's output, and nothing says how much.
@@ -68,7 +84,10 @@ impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(START)?;
         self.forgotten.iter().try_for_each(|task| write!(f, "-{task}"))?;
-        self.offsets.iter().try_for_each(|(task, offset)| write!(f, "_{task}-{offset}"))
+        self.offsets.iter().try_for_each(|(task, offset)| {
+            write!(f, "_{task}-{offset}")?;
+            self.log(*task).map_or(Ok(()), |log| write!(f, ".{log:x}"))
+        })
     }
 }
 

@@ -4,9 +4,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{Extension, Json, extract::State};
 use tailbound_api::{LogQuery, Logs, MAX_LOG_TASKS as MAX_TASKS, TaskLog};
-use tailbound_hierarchy::{LogChunk, LogError};
+use tailbound_hierarchy::{AskError, LogChunk};
 use tailbound_ledger::{HostId, Job, Ledger, Listed};
-use tailbound_model::{JobName, TaskId};
+use tailbound_model::{JobKey, TaskId};
 
 use super::{find_job, log_cursor::Cursor, with_record};
 use crate::{
@@ -20,7 +20,7 @@ const MAX_BYTES: u32 = 64 << 10;
 pub async fn read(
     State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
-    Name(name): Name<JobName>,
+    Name(name): Name<JobKey>,
     Query(query): Query<LogQuery>,
 ) -> ApiResult<Json<Logs>> {
     let cursor = query.cursor.as_deref().map(Cursor::parse).transpose()?;
@@ -31,18 +31,21 @@ pub async fn read(
     let ask = async |(task, host): (TaskId, HostId)| {
         let host = ledger.host(host).name().clone();
         let from = cursor.as_ref().map(|cursor| cursor.offset(task));
-        let query = tailbound_hierarchy::LogQuery { task, from, limit: MAX_BYTES };
-        let LogChunk { from: first, bytes, end: size } = match replica.hub.logs(&host, query).await
-        {
-            Ok(chunk) => chunk,
-            Err(error) => {
-                return TaskLog::unread(task, host, error.to_string(), error == LogError::Busy);
-            }
-        };
+        let known = cursor.as_ref().and_then(|cursor| cursor.log(task));
+        let query = tailbound_hierarchy::LogQuery { task, from, log: known, limit: MAX_BYTES };
+        let LogChunk { from: first, bytes, end: size, log } =
+            match replica.hub.logs(&host, query).await {
+                Ok(chunk) => chunk,
+                Err(error) => {
+                    let is_busy = error == AskError::Busy;
+                    return (TaskLog::unread(task, host, error.to_string(), is_busy), None);
+                }
+            };
         let complete =
             !job.live.contains_key(&task) && first.saturating_add(bytes.len() as u64) >= size;
         let bytes = if complete { &bytes } else { whole_characters(&bytes) };
-        TaskLog {
+        let from = from.map(|from| if known.is_some() && known != log { 0 } else { from });
+        let read = TaskLog {
             task,
             host,
             text: String::from_utf8_lossy(bytes).into(),
@@ -52,12 +55,15 @@ pub async fn read(
             offset: first.saturating_add(bytes.len() as u64),
             size,
             complete,
-        }
+        };
+        (read, log.map(|log| (task, log)))
     };
-    let logs = futures::future::join_all(tasks.into_iter().map(ask)).await;
+    let (logs, ids): (Vec<_>, Vec<_>) =
+        futures::future::join_all(tasks.into_iter().map(ask)).await.into_iter().unzip();
     let ended_last = BTreeSet::from_iter(ended(&ledger, job).take(MAX_TASKS).map(|(task, _)| task));
     let may_return = |task| job.live.contains_key(&task) || ended_last.contains(&task);
-    let cursor = cursor.unwrap_or_default().advance(&logs, may_return).to_string();
+    let cursor = cursor.unwrap_or_default().in_logs(ids.into_iter().flatten());
+    let cursor = cursor.advance(&logs, may_return).to_string();
     Ok(Json(Logs { logs, cursor, more_tasks }))
 }
 

@@ -1,25 +1,28 @@
 //! `GET /v1/report` and `GET /v1/incidents`.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, sync::Arc, time::Instant};
 
 use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{
-    BatchReport, Incident, IncidentList, PromiseReport, Report, ReportQuery, Source, TargetReport,
+    BatchReport, CallersReport, Incident, IncidentList, IncidentQuery, PromiseReport, Report,
+    ReportQuery, Source, TargetReport,
 };
-use tailbound_hierarchy::{Attempts, Named, Spell, Window};
-use tailbound_ledger::Refusal;
-use tailbound_model::JobName;
+use tailbound_hierarchy::{
+    Account, AccountQuery, Attempts, Named, Spell, Window, called, callee_of,
+};
+use tailbound_ledger::{Job, Refusal};
+use tailbound_model::JobKey;
 use tailbound_sketch::{MAX_TALLIES, Tally};
 
-use super::{latency::period, with_record};
+use super::{history::vet, latency::period, with_record};
 use crate::{
     expected,
-    http::{ApiResult, Cleared, Query, json_aside},
+    http::{ApiResult, Cleared, Query, aside, json_aside},
     replica::Replica,
     views::{self, millis},
 };
 
-const DEFAULT_SECONDS: u64 = 30 * 24 * 3600;
+pub const DEFAULT_SECONDS: u64 = 30 * 24 * 3600;
 const INCIDENTS_OF_A_JOB: usize = 100;
 const RECENT_SECONDS: u64 = 3600;
 const RECENT_INCIDENTS: usize = 1000;
@@ -27,21 +30,28 @@ const MICROS_AN_HOUR: f64 = 3600e6;
 
 pub async fn read(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, deadline, .. }): Extension<Cleared>,
     Query(query): Query<ReportQuery>,
 ) -> ApiResult<Response> {
-    replica.hub.caught_up().await;
     let (from, to) = period(query.from, query.to)?;
+    let has_history = replica.hub.caught_up(deadline).await;
+    vet(&replica, has_history, query.provisional)?;
     let to = to.unwrap_or(u64::MAX).min(replica.hub.now().0 / 1000 + 1);
     let from = from.unwrap_or(to.saturating_sub(DEFAULT_SECONDS)).min(to);
-    let hub = replica.hub.clone();
-    let answer = json_aside(move || {
-        let only = query.job.as_ref();
-        let wanted = views::services(&ledger).filter(|job| only.is_none_or(|it| it == job.name()));
-        let started = wanted.map(|job| (job.id, expected::started(&ledger, job)));
-        let account = replica.hub.account(from..to, only, &started.collect());
-        let mut promises: Vec<_> =
-            account.services.iter().map(|(_, named, all)| promise(named, all)).collect();
+    let (hub, only, began) = (replica.hub.clone(), query.job.clone(), Instant::now());
+    let (ledger, (mut account, was_read), asked) = aside(move || {
+        let is_wanted = |job: &&Job| only.as_ref().is_none_or(|it| it == job.name());
+        let wanted = views::services(&ledger).filter(is_wanted);
+        let started = wanted.map(|job| (job.id, expected::started(&ledger, job))).collect();
+        let asked = AccountQuery { seconds: from..to, only, started };
+        Ok((ledger, hub.account(&asked), asked))
+    })
+    .await?;
+    replica.hub.complete(&mut account, asked, began.elapsed()).await;
+    let settled = has_history.and(was_read).and(replica.hub.secure(from..to).await);
+    let provisional = vet(&replica, settled, query.provisional)?;
+    json_aside(move || {
+        let mut promises = promises(&account);
         if let Some(name) = query.job.filter(|_| promises.is_empty())
             && with_record(ledger, &name).job_named(name.as_str()).is_none()
         {
@@ -50,27 +60,34 @@ pub async fn read(
         let budget = |promise: &PromiseReport| promise.error_budget_left.unwrap_or(f64::MAX);
         promises.sort_by(|a, b| budget(a).total_cmp(&budget(b)).then_with(|| a.job.cmp(&b.job)));
         let (from, to) = (account.seconds.start, account.seconds.end);
-        Ok(Report { from, to, promises, batch: batch(account.attempts) })
-    })
-    .await?;
-    hub.secure(from..to).await;
-    Ok(answer)
-}
-
-pub async fn incidents(State(replica): State<Arc<Replica>>) -> ApiResult<Response> {
-    json_aside(move || {
-        let spells =
-            replica.hub.spells((replica.hub.now().0 / 1000).saturating_sub(RECENT_SECONDS));
-        let mut incidents: Vec<_> =
-            spells.iter().flat_map(|(named, spells)| incidents_in(&named.name, spells)).collect();
-        incidents.sort_by_key(|incident| Reverse(incident.end));
-        incidents.truncate(RECENT_INCIDENTS);
-        Ok(IncidentList { time: replica.hub.now().seconds(), incidents })
+        Ok(Report { from, to, promises, batch: batch(account.attempts), provisional })
     })
     .await
 }
 
-fn incidents_in(job: &JobName, spells: &[Spell]) -> Vec<Incident> {
+pub async fn incidents(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { deadline, .. }): Extension<Cleared>,
+    Query(query): Query<IncidentQuery>,
+) -> ApiResult<Response> {
+    let (has_history, hub) = (replica.hub.caught_up(deadline).await, replica.hub.clone());
+    let incidents = aside(move || {
+        let spells = hub.spells((hub.now().0 / 1000).saturating_sub(RECENT_SECONDS));
+        let mut incidents: Vec<_> =
+            spells.iter().flat_map(|(named, spells)| incidents_in(&named.name, spells)).collect();
+        incidents.sort_by_key(|incident| Reverse(incident.end));
+        incidents.truncate(RECENT_INCIDENTS);
+        Ok(incidents)
+    })
+    .await?;
+    let start = incidents.iter().map(|incident| incident.start).min().unwrap_or(0);
+    let written = replica.hub.secure(start..incidents.first().map_or(0, |last| last.end)).await;
+    let provisional = vet(&replica, has_history.and(written), query.provisional)?;
+    let time = replica.hub.now().seconds();
+    json_aside(move || Ok(IncidentList { time, incidents, provisional })).await
+}
+
+fn incidents_in(job: &JobKey, spells: &[Spell]) -> Vec<Incident> {
     let incident = |spell: &Spell| Incident {
         job: job.clone(),
         start: spell.start,
@@ -83,10 +100,23 @@ fn incidents_in(job: &JobName, spells: &[Spell]) -> Vec<Incident> {
     spells.iter().filter(|spell| spell.is_incident()).map(incident).collect()
 }
 
-fn promise(named: &Named, all: &Window) -> PromiseReport {
-    let requests = &all.sketch;
-    let tallies = requests.tallies().iter().filter(|tally| tally.judged > 0);
-    let target = |tally: &Tally| {
+/// The counts for each target, less those of callers that the other callers contradicted.
+fn tallies(all: &Window) -> impl Iterator<Item = Tally> {
+    let undisputed = |tally: &Tally| match all.disputed.iter().find(|it| it.target == tally.target)
+    {
+        Some(disputed) => Tally {
+            judged: tally.judged.saturating_sub(disputed.judged),
+            over: tally.over.saturating_sub(disputed.over),
+            missed: tally.missed.saturating_sub(disputed.missed),
+            ..*tally
+        },
+        None => *tally,
+    };
+    all.sketch.tallies().iter().map(undisputed).filter(|tally| tally.judged > 0)
+}
+
+fn targets(all: &Window) -> Vec<TargetReport> {
+    let target = |tally: Tally| {
         let allowed =
             f64::from(1_000_000 - tally.target.quantile.0.min(999_999)) * tally.judged as f64 / 1e6;
         TargetReport {
@@ -95,26 +125,60 @@ fn promise(named: &Named, all: &Window) -> PromiseReport {
             requests: tally.judged,
             missed: tally.missed,
             error_budget_left: 1.0 - tally.missed as f64 / allowed,
-            measured_ms: requests.quantile(tally.target.quantile).map(millis),
+            measured_ms: all.sketch.quantile(tally.target.quantile).map(millis),
         }
     };
-    let targets: Vec<_> = tallies.map(target).collect();
-    let worst = targets.iter().min_by(|a, b| a.error_budget_left.total_cmp(&b.error_budget_left));
+    tallies(all).map(target).collect()
+}
+
+fn callers(called: &Window) -> CallersReport {
+    CallersReport {
+        requests: called.sketch.count(),
+        failed: called.sketch.errors(),
+        disputed: called.disputed.iter().map(|tally| tally.missed).max().unwrap_or(0),
+        coverage: called.coverage,
+        targets: targets(called),
+    }
+}
+
+fn promises(account: &Account) -> Vec<PromiseReport> {
+    let as_called = |job| {
+        let at = account.services.binary_search_by_key(&called(job), |it| it.0).ok()?;
+        Some(&account.services[at].2).filter(|window| !window.sketch.is_empty())
+    };
+    let served = account.services.iter().filter(|(job, ..)| callee_of(*job).is_none());
+    served.map(|(job, named, all)| promise(named, all, as_called(*job))).collect()
+}
+
+fn promise(named: &Named, all: &Window, called: Option<&Window>) -> PromiseReport {
+    let (requests, targets, callers) = (&all.sketch, targets(all), called.map(callers));
+    let judged = targets.iter().chain(callers.iter().flat_map(|callers| &callers.targets));
+    let worst = judged.min_by(|a, b| a.error_budget_left.total_cmp(&b.error_budget_left));
     let (windows, bad_windows) = (all.verdicts.busy_seconds, all.verdicts.bad_seconds());
     let mut incidents = incidents_in(&named.name, &all.verdicts.spells);
     let incident_count = incidents.len();
-    let may_have_missed = requests.tallies().iter().any(|tally| {
-        tally.target.quantile.is_over(tally.missed.saturating_add(all.unread), tally.judged)
+    // The requests that never arrived are taken to have come at the rate of the others.
+    let unreachable_seconds = all.unreachable_seconds;
+    let lost = unreachable_seconds.saturating_mul(requests.count()).div_ceil(windows.max(1));
+    let [is_breach, may_have_missed] = [(0, 0), (all.unread, lost)].map(|(unread, lost)| {
+        requests.tallies().iter().any(|it| {
+            let missed = it.missed.saturating_add(unread).saturating_add(lost);
+            it.target
+                .quantile
+                .is_over(missed, requests.promised(it, all.unread).saturating_add(lost))
+        })
     });
+    let is_breach = is_breach || called.into_iter().flat_map(tallies).any(|it| it.is_breach());
     let has_every_target = requests.tallies().len() < MAX_TALLIES;
-    let is_known = requests.is_breach() || has_every_target && !may_have_missed;
+    let is_known = is_breach || has_every_target && !may_have_missed;
     PromiseReport {
         job: named.name.clone(),
         promise: named.promise.to_string(),
-        kept: worst.filter(|_| is_known).map(|_| !requests.is_breach()),
+        kept: worst.filter(|_| is_known).map(|_| !is_breach),
         requests: requests.count(),
         failed: requests.errors(),
         unread: all.unread,
+        unreachable_seconds,
         good_share: worst.map(|worst| 1.0 - worst.missed as f64 / worst.requests as f64),
         error_budget_left: worst.map(|worst| worst.error_budget_left),
         windows,
@@ -124,6 +188,7 @@ fn promise(named: &Named, all: &Window) -> PromiseReport {
         coverage: all.coverage,
         targets,
         incident_count,
+        callers,
         incidents: incidents.split_off(incident_count.saturating_sub(INCIDENTS_OF_A_JOB)),
     }
 }

@@ -1,23 +1,17 @@
 //! Listing volumes, and operators' orders about them.
 
-use std::sync::Arc;
-
-use axum::{Extension, Json, extract::State, response::Response};
+use axum::{Extension, Json, response::Response};
 use tailbound_api::{
     self as api, Committed, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval,
     VolumeResumption, VolumeState,
 };
-use tailbound_ledger::{HostId, Ledger, Refusal, Standing, Volume, VolumeOrder, VolumeRole};
-use tailbound_model::{JobName, UnixMillis};
+use tailbound_ledger::{HostId, Ledger, Standing, Volume, VolumeOrder, VolumeRole};
+use tailbound_model::{JobKey, UnixMillis};
 use tailbound_planner::Request;
 use tailbound_wire::VolumeId;
 
 use super::write::Write;
-use crate::{
-    http::{ApiError, ApiResult, Cleared, Input, Name, Query, json_aside, paging},
-    replica::Replica,
-    revocations::missing_hosts,
-};
+use crate::http::{ApiError, ApiResult, Cleared, Input, Name, Query, json_aside, paging};
 
 /// The position of an entry, as `page` holds it.
 struct Position(VolumeId, HostId);
@@ -32,7 +26,7 @@ impl std::str::FromStr for Position {
 }
 
 pub async fn list(
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, scope, .. }): Extension<Cleared>,
     Query(VolumeQuery { job, page, limit }): Query<VolumeQuery>,
 ) -> ApiResult<Response> {
     let size = paging::size("limit", limit)?;
@@ -42,9 +36,11 @@ pub async fn list(
         let volumes = (ledger.volumes_from(after.clone().max(first)))
             .skip_while(|it| after.as_ref() == Some(&(it.id.clone(), it.host)))
             .take_while(|it| job.as_ref().is_none_or(|job| *job == it.id.job))
+            .filter(|it| scope.shows(it.id.job.team()))
             // A forgotten host has taken them along.
             .filter(|it| {
-                it.role != VolumeRole::Removing
+                it.role() != VolumeRole::Removing
+                    || ledger.is_source(it)
                     || ledger.host(it.host).standing != Standing::Forgotten
             });
         let (volumes, next) = paging::cut(volumes, size, |it| format!("{}.{}", it.id, it.host.0));
@@ -63,8 +59,12 @@ fn view(ledger: &Ledger, volume: &Volume) -> api::Volume {
         host: host.name().clone(),
         reachable: host.standing == Standing::Present,
         names: volume.names.clone(),
+        arriving: volume.is_arriving(),
+        unverified: volume.is_unverified(),
+        source: ledger.is_source(volume),
+        unused: volume.is_unused(),
         held: ledger.is_held(volume),
-        state: match volume.role {
+        state: match volume.role() {
             VolumeRole::Home if ledger.is_needed(volume) => VolumeState::InUse,
             VolumeRole::Home => VolumeState::Kept,
             VolumeRole::Spare => VolumeState::Spare,
@@ -77,7 +77,7 @@ fn view(ledger: &Ledger, volume: &Volume) -> api::Volume {
 
 pub async fn remove(
     write: Write,
-    Name(job): Name<JobName>,
+    Name(job): Name<JobKey>,
     Query(VolumeRemoval { replica, unused, copy, host }): Query<VolumeRemoval>,
 ) -> ApiResult<Json<Committed>> {
     let order = match (replica, copy) {
@@ -93,7 +93,7 @@ pub async fn remove(
 
 pub async fn abandon(
     write: Write,
-    Name(job): Name<JobName>,
+    Name(job): Name<JobKey>,
     Input(VolumeAbandonment { replica }): Input<VolumeAbandonment>,
 ) -> ApiResult<Json<Committed>> {
     give(write, job, VolumeOrder::Abandon { replica }).await
@@ -101,31 +101,21 @@ pub async fn abandon(
 
 pub async fn relocate(
     write: Write,
-    Name(job): Name<JobName>,
-    Input(VolumeMove { replica, to, copy }): Input<VolumeMove>,
+    Name(job): Name<JobKey>,
+    Input(VolumeMove { replica, to, copy, unverified }): Input<VolumeMove>,
 ) -> ApiResult<Json<Committed>> {
-    give(write, job, VolumeOrder::Move { replica, to, serial: copy }).await
+    let unverified = unverified == Some(true);
+    give(write, job, VolumeOrder::Move { replica, to, serial: copy, unverified }).await
 }
 
 pub async fn resume(
-    State(replica): State<Arc<Replica>>,
     write: Write,
     Input(VolumeResumption { force }): Input<VolumeResumption>,
 ) -> ApiResult<Json<Committed>> {
     let force = force == Some(true);
-    let ledger = &write.cleared.ledger;
-    let missing = missing_hosts(ledger, &replica.identity.registers());
-    let request = match force || missing.is_empty() || !ledger.awaits_resume() {
-        true => Request::ResumeVolumes { force },
-        false => Request::Refused(Refusal::InUse(format!(
-            "these hosts joined after the backup, have volumes, and are not back: {}. Bring them \
-             back; or make sure that they are off and hold no newer data, and add --force",
-            Vec::from_iter(missing.iter().map(|host| host.as_str())).join(", ")
-        ))),
-    };
-    write.simply(request, force).await
+    write.simply(Request::ResumeVolumes { force }, force).await
 }
 
-async fn give(write: Write, job: JobName, order: VolumeOrder) -> ApiResult<Json<Committed>> {
+async fn give(write: Write, job: JobKey, order: VolumeOrder) -> ApiResult<Json<Committed>> {
     write.simply(Request::Volumes { job, order: order.clone() }, order).await
 }

@@ -5,22 +5,17 @@ use std::time::Duration;
 use tailbound_consensus::Applied;
 use tailbound_ledger::Ledger;
 use tokio::{
-    sync::{Semaphore, SemaphorePermit, watch},
+    sync::watch,
     time::{Instant, sleep_until, timeout_at},
 };
 
 use crate::{
-    http::{ApiError, ApiResult, MAX_REQUESTS},
+    http::{ApiError, ApiResult},
     replica::{Replica, Replicated},
 };
 
 /// The longest `wait`, in seconds. Proxies commonly cut a request that is silent for longer.
 const MAX_WAIT: u64 = 60;
-
-/// Watchers may hold half of the request slots, so that they cannot shut writes out.
-const MAX_WATCHERS: usize = MAX_REQUESTS / 2;
-
-static WATCHERS: Semaphore = Semaphore::const_new(MAX_WATCHERS);
 
 /// A busy ledger changes thousands of times a second. A watcher rests for this many times as long
 /// as its last look took, within these bounds, so one of a large job costs no more than a small one's.
@@ -45,7 +40,6 @@ pub struct Watch {
     applied: watch::Receiver<Applied<Replicated>>,
     deadline: Instant,
     looked: Instant,
-    slot: Option<SemaphorePermit<'static>>,
 }
 
 impl Watch {
@@ -53,7 +47,7 @@ impl Watch {
         let mut applied = replica.consensus.applied();
         // Something may have been applied since the preflight took its ledger.
         applied.mark_changed();
-        Self { applied, deadline: Instant::now() + patience, looked: Instant::now(), slot: None }
+        Self { applied, deadline: Instant::now() + patience, looked: Instant::now() }
     }
 
     /// A newer ledger, or `None` once the time is up. Drop each one before the next call, since an
@@ -61,10 +55,6 @@ impl Watch {
     pub async fn next(&mut self) -> ApiResult<Option<Ledger>> {
         if Instant::now() >= self.deadline {
             return Ok(None);
-        }
-        if self.slot.is_none() {
-            let slot = WATCHERS.try_acquire();
-            self.slot = Some(slot.map_err(|_| ApiError::overloaded("watchers", MAX_WATCHERS))?);
         }
         let rest = (self.looked.elapsed() * REST_FACTOR).clamp(SHORTEST_REST, LONGEST_REST);
         sleep_until(self.deadline.min(self.looked + rest)).await;

@@ -10,6 +10,7 @@ use axum::{
 use serde::Serialize;
 use tailbound_api::{Committed, IDEMPOTENCY_KEY};
 use tailbound_ledger::{Receipt, RequestKey};
+use tailbound_model::{DEFAULT_TEAM, TeamName};
 use tailbound_planner::Request;
 
 use crate::{
@@ -30,7 +31,7 @@ pub struct Write {
     pub nonce: [u8; 32],
     /// The version that `If-Match` requires.
     if_version: Option<u32>,
-    /// The method and the path.
+    /// The method, the path and the team.
     line: String,
     replica: Arc<Replica>,
 }
@@ -45,12 +46,16 @@ impl FromRequestParts<Arc<Replica>> for Write {
             ),
             None => rand::random(),
         };
+        let cleared: Cleared = parts.extensions.remove().expect("the preflight clears every write");
+        let [own, meant] = [cleared.scope.own(), cleared.scope.team()]
+            .map(|team| team.filter(|team| team.as_str() != DEFAULT_TEAM));
+        let query = meant.map(|team| format!("?team={team}")).unwrap_or_default();
         Ok(Self {
             nonce,
-            cleared: parts.extensions.remove().expect("the preflight clears every write"),
-            key: parts.headers.get(IDEMPOTENCY_KEY).map(key).transpose()?,
+            key: parts.headers.get(IDEMPOTENCY_KEY).map(|it| key(own, it)).transpose()?,
             if_version: parts.headers.get(header::IF_MATCH).map(version).transpose()?,
-            line: format!("{} {}", parts.method, parts.uri.path()),
+            line: format!("{} {}{query}", parts.method, parts.uri.path()),
+            cleared,
             replica: replica.clone(),
         })
     }
@@ -60,6 +65,9 @@ impl Write {
     /// Commits `request`. `meaning` is its parsed body, so that a repeat is recognised however its
     /// JSON is spelt.
     pub async fn commit(self, request: Request, meaning: impl Serialize) -> ApiResult<Receipt> {
+        if !matches!(request, Request::Refused(_)) {
+            self.cleared.scope.allow(request.owner(&self.cleared.ledger))?;
+        }
         let key = self.key.map(|id| {
             let whole = serde_json::to_vec(&(&self.line, self.if_version, meaning));
             let hash = credentials::hash(whole.expect("request bodies are plain data"));
@@ -90,12 +98,14 @@ fn prefix<const N: usize>(hash: [u8; 32]) -> [u8; N] {
     std::array::from_fn(|position| hash[position])
 }
 
-fn key(value: &HeaderValue) -> ApiResult<u128> {
+/// Each team has keys of its own. No header holds a newline, so none can spell another team's.
+fn key(team: Option<&TeamName>, value: &HeaderValue) -> ApiResult<u128> {
     if !(1..=MAX_KEY_BYTES).contains(&value.len()) {
         let fix = format!("give 1 to {MAX_KEY_BYTES} bytes, such as a random UUID");
         return Err(ApiError::invalid("Idempotency-Key", fix));
     }
-    Ok(u128::from_be_bytes(prefix(credentials::hash(value))))
+    let team = team.map(|team| format!("{team}\n")).unwrap_or_default();
+    Ok(u128::from_be_bytes(prefix(credentials::hash([team.as_bytes(), value.as_bytes()].concat()))))
 }
 
 fn version(value: &HeaderValue) -> ApiResult<u32> {

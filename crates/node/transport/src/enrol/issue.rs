@@ -215,6 +215,11 @@ fn check_form(request: &JoinRequest) -> Result<PublicKey, String> {
     if !(1..=MAX_NAMES).contains(&request.names.len()) {
         return Err(format!("names: give 1 to {MAX_NAMES}"));
     }
+    let lacks_feed_name =
+        |name: &&NodeName| Peer { role: request.role, name: (*name).clone() }.feed_name().is_none();
+    if let Some(name) = request.names.iter().find(lacks_feed_name) {
+        return Err(format!("names: {name} is too long, or has a reserved ending; choose another"));
+    }
     if request.addresses.len() > MAX_ADDRESSES {
         return Err(format!("addresses: give at most {MAX_ADDRESSES}"));
     }

@@ -108,6 +108,12 @@ impl Browser {
 
 impl Drop for Browser {
     fn drop(&mut self) {
+        if std::thread::panicking() && self.process.try_wait().is_ok_and(|exit| exit.is_none()) {
+            eprintln!(
+                "--- the page\n{}",
+                self.value("document.body.innerText").as_str().unwrap_or("")
+            );
+        }
         // It ends, with its helpers, when its pipe closes.
         drop(self.process.stdin.take());
         let _ = self.process.wait();

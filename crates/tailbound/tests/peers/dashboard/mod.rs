@@ -1,6 +1,7 @@
 //! The web dashboard, as a user of headless Chromium sees it.
 
 mod browser;
+mod debugging;
 mod truth;
 
 use browser::Browser;
@@ -174,4 +175,21 @@ async fn over_https_it_says_when_its_server_is_gone_and_offers_another() {
     browser.value(&format!("{field}.value = '{token}', {field}.form.requestSubmit()"));
     browser.shows("target of 25 ms").await;
     browser.shows("Updated").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_can_show_one_team_and_that_teams_jobs() {
+    let cluster = common::start(Config { hollow: 2, ..common::small_config(0) }).await;
+    for (team, name) in [("pay", "till"), ("ads", "banner")] {
+        cluster.client().set_team(team, Default::default()).await.unwrap();
+        common::submit(&cluster, &format!("name = '{name}'\nteam = '{team}'\ncommand = ['x']"))
+            .await;
+    }
+    let mut browser = browser(&cluster, cluster.node("server-1").api.as_ref().unwrap(), "/");
+    browser.shows("ads/banner").await;
+    browser.value("team.value = 'pay'; team.dispatchEvent(new Event('change'))");
+    browser.until("!document.body.innerText.includes('ads/banner')").await;
+    browser.follow("section[data-key='Other jobs']", "pay/till").await;
+    browser.until("document.querySelector('h1').innerText.includes('pay/till')").await;
+    browser.shows("hollow-").await;
 }

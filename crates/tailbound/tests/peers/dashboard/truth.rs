@@ -87,6 +87,79 @@ async fn failures_that_cannot_be_seen_are_unknown_and_a_silent_host_holds_no_pag
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_tail_has_one_size_and_silence_is_unknown() {
+    let cluster = common::start(common::small_config(1)).await;
+    let slow = "name = 'slow'\ncommand = ['$TAILBOUND', 'lab', 'service', '--delay', '900ms']\ncpu = 0.2\n\
+                promise = 'p99 under 150 ms at 100 rps'\nwarmup = '1s'";
+    common::submit(&cluster, slow).await;
+    common::submit(
+        &cluster,
+        "name = 'filler'\ncommand = ['sh', '-c', 'while :; do :; done']\ncpu = 0.1",
+    )
+    .await;
+    let address = common::ready_tasks(&cluster, "slow", 1).await.remove(0).address.unwrap();
+    let _load = Client::start(Plan::steady(10.0, Vec::new()), vec![address.parse().unwrap()]);
+    let (mut browser, url) = open(&cluster, "/job/slow");
+    browser
+        .until(r"/task \d+ has its tail at 6\d\d% of its target/.test(document.body.innerText)")
+        .await;
+    browser.shows("best-effort job filler: ").await;
+    browser.open(&format!("{url}/#/events?job=filler"));
+    browser.shows("throttled").await;
+
+    cluster.pause("relay-1").unwrap();
+    browser.open(&format!("{url}/#/job/slow?range=10"));
+    // By then the last requests have left the ten seconds that the figures cover.
+    browser.until(r"/not been heard for (1[4-9]|[2-9]\d) s/.test(document.body.innerText)").await;
+    browser.until(r"/Requests a second\s+unknown/.test(document.body.innerText)").await;
+    browser.shows("Unknown: no requests were counted").await;
+    browser.open(&format!("{url}/#/?colour=constructor"));
+    browser.shows("Unknown on 1 stale host").await;
+    assert!(says(&mut browser, "unknown of 100/s") && !says(&mut browser, "No job is held back"));
+    for (command, text) in
+        [(&["status", "slow"][..], "unknown: the last 10 s"), (&["top"], "? of 100/s")]
+    {
+        let printed =
+            String::from_utf8(cluster.command().args(command).output().unwrap().stdout).unwrap();
+        assert!(printed.contains(text) && !printed.contains("no requests"), "{printed}");
+    }
+    cluster.resume("relay-1").unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusals_and_stuck_jobs_come_first_and_a_warning_outlasts_a_click() {
+    let cluster = common::start(Config { hollow: 3, ..common::small_config(0) }).await;
+    for number in 0..16 {
+        common::submit(&cluster, &format!("name = 'fine-{number}'\ncommand = ['serve']")).await;
+    }
+    let stuck = "name = 'stuck'\ncommand = ['true']\ntasks = 1\nrequire.host = 'nowhere'";
+    common::submit(&cluster, stuck).await;
+    common::submit(&cluster, &format!("name = 'shop'\n{PROMISE}")).await;
+    let (mut browser, url) = open(&cluster, "/");
+    browser
+        .until("document.querySelector('section[data-key^=Other] tbody tr').dataset.key == 'stuck'")
+        .await;
+
+    browser.open(&format!("{url}/#/job/shop"));
+    let huge = common::job(&cluster, &format!("name = 'shop'\n{PROMISE}\ncpu = 900"));
+    let heading = "document.querySelector('main h1').innerText.includes('latest change refused')";
+    for _running_and_then_stopped in 0..2 {
+        browser.until(&format!("!{heading}")).await;
+        cluster.client().apply(&huge, None).await.unwrap_err();
+        browser.until(heading).await;
+        browser.shows("Its latest change was refused: ").await;
+        cluster.client().stop("shop").await.unwrap();
+    }
+
+    cluster.pause("server-1").unwrap();
+    browser.shows("Not up to date").await;
+    browser.open(&format!("{url}/#/events"));
+    browser.shows("Loading").await;
+    assert!(says(&mut browser, "Not up to date"));
+    cluster.resume("server-1").unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn it_finds_jobs_that_do_not_run_and_says_where_a_page_or_list_ends() {
     let cluster = common::start(Config { hollow: 30, ..common::small_config(0) }).await;
     common::submit(&cluster, &format!("name = 'old-shop'\n{PROMISE}")).await;

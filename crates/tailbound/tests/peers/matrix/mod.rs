@@ -96,6 +96,7 @@ impl Cell {
             || (self.phase == Phase::Overloaded && program == Program::Nginx);
         match program {
             Program::Grpc if tls && !spans => Some("share connections that cannot be read"),
+            Program::Grpc if tls && self.phase == Phase::Stalled => Some("stopped answering"),
             _ if tls && !spans && has_errors => Some("cannot tell which are errors"),
             _ => None,
         }
@@ -276,6 +277,25 @@ async fn unchanged_servers_agree_with_their_clients_when_healthy_failing_and_sta
     let servers = servers.map(|(program, tls)| Server { program, tls, spans: false });
     let phases = [Phase::Healthy, Phase::Failing, Phase::Stalled];
     judge(&run(&servers, &phases, 8 * SECOND, SECOND).await, 0.2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plain_servers_reach_holding_with_no_spans_and_no_setting() {
+    use Program::*;
+    let servers = [Nginx, Grpc, Redis, Postgres];
+    let servers = servers.map(|program| Server { program, tls: false, spans: false });
+    let (files, cluster) =
+        (Files::for_servers(&servers), common::start(common::small_config(1)).await);
+    let holds = async |server: Server| {
+        let trial = Trial::start(&cluster, &files, server, SECOND).await;
+        common::eventually(&format!("{} to hold", server.name()), async || {
+            trial.client.clone().send(180.0, SECOND, |_| Ask::Quick).await;
+            let state = cluster.client().job(&server.name()).await.ok()?.summary.promise_state;
+            (state == Some(PromiseState::Holding)).then_some(())
+        })
+        .await;
+    };
+    join_all(servers.map(holds)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -22,18 +22,18 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = "nodelay" in sys.argv
 
-    def do_GET(self):
+    def do_GET(self) -> None:
         events = 3 if self.path == "/events" else 1
         with tracer.start_as_current_span("GET", kind=SpanKind.SERVER):
             self.send_response(200)
-            self.send_header("Content-Length", 2 * events)
+            self.send_header("Content-Length", str(2 * events))
             self.end_headers()
             self.wfile.write(b"ok")
         for _ in range(events - 1):
             time.sleep(0.1)
             self.wfile.write(b"ok")
 
-    def log_message(self, *_):
+    def log_message(self, format: str, *args: object) -> None:
         pass
 
 

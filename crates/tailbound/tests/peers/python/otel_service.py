@@ -19,14 +19,14 @@ from opentelemetry.trace import SpanKind, StatusCode, set_span_in_context
 if sys.argv[1] == "grpc":
     from opentelemetry.exporter.otlp.proto.grpc.trace_exporter import OTLPSpanExporter
 else:
-    from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter
+    from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter  # type: ignore[assignment]
 
 provider = TracerProvider()
 provider.add_span_processor(BatchSpanProcessor(OTLPSpanExporter()))
 tracer = provider.get_tracer("shop")
 
 
-def record(name, nanoseconds, failed):
+def record(name: str, nanoseconds: int, failed: bool) -> None:
     end = time.time_ns()
     span = tracer.start_span(name, kind=SpanKind.SERVER, start_time=end - nanoseconds)
     tracer.start_span("query", set_span_in_context(span), SpanKind.CLIENT).end()
@@ -36,17 +36,17 @@ def record(name, nanoseconds, failed):
 
 
 class Handler(BaseHTTPRequestHandler):
-    def do_GET(self):
+    def do_GET(self) -> None:
         self.answer(dict(os.environ))
 
-    def do_POST(self):
+    def do_POST(self) -> None:
         requests = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         for nanoseconds, failed in requests:
             record("GET /cart", nanoseconds, failed)
         record("GET /health", 10**9, False)
         self.answer(len(requests))
 
-    def answer(self, value):
+    def answer(self, value: object) -> None:
         self.send_response(200)
         self.end_headers()
         self.wfile.write(json.dumps(value).encode())

@@ -17,7 +17,7 @@ tracer = provider.get_tracer("shop")
 worker = asyncio.Lock()
 
 
-async def converse(reader, writer):
+async def converse(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     try:
         while request := await reader.readuntil(b"\r\n\r\n"):
             if request.startswith(b"GET /poll"):
@@ -31,7 +31,7 @@ async def converse(reader, writer):
         writer.close()
 
 
-async def main():
+async def main() -> None:
     server = await asyncio.start_server(converse, "127.0.0.1", int(os.environ["PORT"]))
     await server.serve_forever()
 

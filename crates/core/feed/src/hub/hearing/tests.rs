@@ -37,7 +37,7 @@ impl Rig {
 }
 
 fn own(verdicts: Vec<(u64, Absence)>) -> Vec<u64> {
-    verdicts.into_iter().filter(|it| it.1 == Absence::Own).map(|it| it.0).collect()
+    (0..12).filter(|host| verdicts.contains(&(*host, Absence::Own))).collect()
 }
 
 #[test]
@@ -104,10 +104,26 @@ fn a_host_that_a_peer_hears_is_not_blamed_or_doubted() {
 }
 
 #[test]
-fn no_host_is_blamed_for_its_only_relay_or_for_a_lower_one_that_serves_many() {
+fn no_host_is_blamed_for_its_only_relay_or_when_half_of_the_fleet_falls_silent() {
     let cut_off = Rig::new().run(300, 1..6, |host| (host >= 2).then_some(host / 2));
     assert_eq!(cut_off, [(1, Absence::Unclear), (0, Absence::Unclear)]);
-    assert_eq!(own(Rig::new().run(300, 0..6, |host| (host % 3 > 0).then_some(host / 2))), [0; 0]);
+    assert_eq!(own(Rig::new().run(300, 0..6, |host| (host % 2 > 0).then_some(host / 2))), [0; 0]);
+}
+
+#[test]
+fn a_third_of_the_fleet_is_blamed_if_its_relays_live_or_it_knew_others() {
+    assert_eq!(
+        own(Rig::new().run(30, 0..6, |host| (host % 3 > 0).then_some(host / 2))),
+        [0, 3, 6, 9]
+    );
+    for (can_move, blamed) in [(true, &[0, 1, 2, 3][..]), (false, &[])] {
+        let (mut rig, dead) = (Rig::new(), |host| (host >= 4).then_some(host / 2));
+        let zone = [0, 1, 2, 3].map(|host| format!("h{host}").parse().unwrap());
+        zone.iter().for_each(|name| rig.0.handle_route(Mono(0), name, can_move, None));
+        rig.run(12, 2..6, dead);
+        rig.0.handle_consulted(Mono(rig.1 * 100_000_000), &zone);
+        assert_eq!(own(rig.run(18, 2..6, dead)), blamed);
+    }
 }
 
 #[test]
@@ -120,6 +136,20 @@ fn a_replica_that_was_deaf_or_has_just_started_blames_nobody_until_it_hears_othe
     let (mut rig, route) = (Rig(Hearing::default(), 1000), |host| (host != 3).then_some(0));
     assert_eq!(rig.run(45, 0..1, route), [(3, Absence::Unclear)]);
     assert_eq!(own(rig.run(10, 0..1, route)), [3]);
+}
+
+#[test]
+fn the_last_hosts_to_return_from_a_shared_silence_are_not_blamed_for_it() {
+    let mut rig = Rig::new();
+    rig.run(100, 0..0, |_| None);
+    // One comes back each second, through another relay than it had. The last has died.
+    for back in 1..12 {
+        let route = |host| (host < back).then_some((host + 1) % 6);
+        assert_eq!(own(rig.run(10, 0..6, route)), [0; 0], "with {back} back");
+    }
+    let without = |dead| move |host| (host < dead).then_some((host + 1) % 6);
+    assert_eq!(own(rig.run(75, 0..6, without(11))), [11]);
+    assert!(own(rig.run(23, 0..6, without(10))).contains(&10));
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 mod deploys;
 mod depot;
+mod moves;
 mod records;
+mod routing;
 mod services;
 mod story;
 
@@ -268,4 +270,20 @@ fn coverage_must_come_back_after_a_brief_pause() {
     assert_eq!(after_pause(3.0, 1.0), NONE);
     assert_eq!(after_pause(3.0, 0.5), ["latency counts"]);
     assert_eq!(after_pause(7.0, 0.5), NONE);
+}
+
+#[test]
+fn a_quota_must_hold_and_refuse_only_what_would_pass_it() {
+    let second = |status, cpu| {
+        broken(|story| {
+            story.grant(10.0, "tenant/first", 0.004, 3);
+            let refusal = json!({ "error": { "code": "over_quota" } });
+            match status {
+                200 => story.grant(11.0, "tenant/second", cpu, 4),
+                _ => story.answer(11.0, promise("tenant/second", cpu), status, refusal),
+            }
+        })
+    };
+    assert_eq!([second(200, 0.002), second(409, 0.003)], [NONE; 2]);
+    assert_eq!([second(200, 0.003), second(409, 0.002)], [["quotas"]; 2]);
 }

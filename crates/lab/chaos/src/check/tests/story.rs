@@ -3,8 +3,11 @@
 use std::ops::Range;
 
 use serde_json::{Value, json};
+use tailbound_workloads::numbered::{Answer, Sighting};
 
-use crate::history::{Condition, Entry, Exchange, Outcome, Process, Record, Request, Stage, Time};
+use crate::history::{
+    Condition, Entry, Exchange, OF_CALLERS, Outcome, Process, Record, Request, Stage, Time,
+};
 
 pub const SERVER: &str = "server";
 pub const HOST: &str = "host";
@@ -56,20 +59,49 @@ impl Story {
             listed_job: "listed".into(),
             depot: None,
             store: STORE.into(),
+            ..Stage::default()
         };
         story.add(1.0, Entry::Began(stage));
         story.window(END + 1.0, 5, SPANS, 1.0);
+        story.call(5.3, 1, 1, Answer::Router);
+        story.call(5.6, 2, 2, Answer::Replica);
+        story.callers_window(5, 2, 1.0);
         story.add(END, Entry::Settled { requests_served: 1, requests_failed: 0 });
         story
     }
 
+    pub fn stage(&mut self) -> &mut Stage {
+        let stage = self.records.iter_mut().find_map(|record| match &mut record.entry {
+            Entry::Began(stage) => Some(stage),
+            _ => None,
+        });
+        stage.unwrap()
+    }
+
+    /// A call through a router, which replicas receive so many times.
+    pub fn call(&mut self, at: Time, number: u64, deliveries: usize, answer: Answer) {
+        for _ in 0..deliveries {
+            self.add(at, Entry::Routed { sighting: Sighting::Received(number) });
+        }
+        self.add(
+            at,
+            Entry::Routed { sighting: Sighting::Sent { number, during: (at, at), answer } },
+        );
+    }
+
+    pub fn callers_window(&mut self, start: u64, count: u64, coverage: f64) {
+        let body = json!({ "windows": [{ "start": start, "count": count, "coverage": coverage }] });
+        self.answer(
+            END + 1.0,
+            Request::get(format!("/v1/jobs/routed/latency?step=1{OF_CALLERS}")),
+            200,
+            body,
+        );
+    }
+
     /// Makes the host the depot, with a store that runs throughout and takes one write.
     pub fn add_store(&mut self) {
-        for record in &mut self.records {
-            if let Entry::Began(stage) = &mut record.entry {
-                stage.depot = Some(HOST.into());
-            }
-        }
+        self.stage().depot = Some(HOST.into());
         self.kernel = Box::new(|_| vec![process("service", 2), process(STORE, 3)]);
         self.add(2.0, Entry::Stored { sum: 10 });
     }

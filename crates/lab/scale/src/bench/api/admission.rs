@@ -17,10 +17,12 @@ use crate::bench::{Findings, mix};
 /// How long each job lives, which keeps the fleet as full as it was.
 const LIFETIME: Duration = Duration::from_secs(2);
 
-pub(super) struct Admissions<'a> {
+pub(in crate::bench) struct Admissions<'a> {
     clients: Vec<Client>,
     random: RefCell<Xoshiro256PlusPlus>,
     sent: Cell<u64>,
+    /// When the last one was admitted.
+    admitted: Cell<Option<Instant>>,
     timing: Cell<&'static str>,
     findings: &'a Findings,
 }
@@ -56,7 +58,14 @@ impl<'a> Admissions<'a> {
             Client::new(target)
         };
         let clients = (0..clients).map(client).collect::<Result<_, _>>()?;
-        Ok(Self { clients, random: random.into(), sent: Cell::new(0), timing: "".into(), findings })
+        Ok(Self {
+            clients,
+            random: random.into(),
+            sent: Cell::new(0),
+            admitted: None.into(),
+            timing: "".into(),
+            findings,
+        })
     }
 
     /// Has each client find its server and connect, which its first request would otherwise do.
@@ -75,6 +84,7 @@ impl<'a> Admissions<'a> {
     /// Sends jobs at Poisson times, whatever the answers, and times each under `timing`.
     pub async fn send(&self, timing: &'static str, rate: f64, length: Duration) {
         self.time_as(timing);
+        self.admitted.take();
         let (began, mut due) = (Instant::now(), Duration::ZERO);
         let schedule = std::iter::from_fn(|| {
             let mut random = self.random.borrow_mut();
@@ -98,7 +108,11 @@ impl<'a> Admissions<'a> {
     async fn admit(&self, timing: &'static str, client: &Client, spec: &JobSpec) {
         let (findings, sent) = (self.findings, Instant::now());
         match client.apply(spec, None).await {
-            Ok(applied) if is_right(&applied, spec) => findings.time(timing, sent.elapsed()),
+            Ok(applied) if is_right(&applied, spec) => {
+                findings.time(timing, sent.elapsed());
+                let last = self.admitted.replace(Some(Instant::now()));
+                last.inspect(|last| findings.time("between_admissions", last.elapsed()));
+            }
             Ok(applied) => findings.wrong("bad_placements", format_args!("{applied:?}")),
             Err(error) if error.status() == Some(409) => {
                 return findings.count("admissions_refused", 1);

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use serde_json::json;
 use tokio::time::sleep;
 
-use self::admission::Admissions;
+pub(super) use self::admission::Admissions;
 use super::{
     Findings, fleet::FleetArgs, services::Services, soak::churn, usage::Meter, writer::Writer,
 };
@@ -65,9 +65,10 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     let (fleet, length) = (&args.fleet, Duration::from_secs(args.seconds));
     let mut cluster = fleet.start().await?;
     let writer = Writer::new(cluster.target(), findings)?;
-    let tasks = args.service_tasks.unwrap_or(fleet.hosts as u32 * 15);
-    let services = Services::start(&writer, tasks, fleet.random(1), findings).await?;
-    let admissions = Admissions::new(cluster.target(), args.clients, fleet.random(2), findings)?;
+    let tasks = args.service_tasks.unwrap_or(fleet.size.hosts as u32 * 15);
+    let services = Services::start(&writer, tasks, &fleet.size, findings).await?;
+    let admissions =
+        Admissions::new(cluster.target(), args.clients, fleet.size.random(2), findings)?;
     let (client, mut meter) = (cluster.client().clone(), Meter::default());
     sleep(SETTLING).await;
 
@@ -77,7 +78,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     admissions.send("admit_light", LIGHT_RATE, length).await;
     findings.progress(json!({"phase": "light", "nodes": meter.read(cluster.nodes())}));
 
-    let batch_rate = args.batch_rate.unwrap_or(fleet.hosts as f64 / 2.0);
+    let batch_rate = args.batch_rate.unwrap_or(fleet.size.hosts as f64 / 2.0);
     let phases = async {
         let busy = admissions.send("admit_busy", args.rate, length);
         tokio::join!(routes::scrape_leader(&cluster, length), busy).0?;
@@ -102,7 +103,7 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         operations::time_removals(&cluster, findings).await
     };
     // With a rate of zero the churn ends at once.
-    let churn = churn(&writer, batch_rate, Duration::MAX, fleet.random(3), findings);
+    let churn = churn(&writer, batch_rate, Duration::MAX, fleet.size.random(3), findings);
     tokio::select! {
         result = phases => result,
         never = churn.then(|()| pending()) => never,

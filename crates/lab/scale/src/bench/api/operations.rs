@@ -38,7 +38,8 @@ pub(super) async fn time_deploys(
             (rollout.state == RolloutState::Complete).then_some(())
         };
         time(findings, ["restart", "restart_done"], client.restart(&name), rolled_out).await?;
-        time(findings, ["rollback", "rollback_done"], client.rollback(&name), rolled_out).await
+        time(findings, ["rollback", "rollback_done"], client.rollback(&name, None), rolled_out)
+            .await
     };
     futures::future::try_join_all((0..count).map(deploy)).await.map(drop)
 }
@@ -54,6 +55,8 @@ pub(super) async fn time_removals(cluster: &Cluster, findings: &Findings) -> Res
     let replaced = async || are_services_whole(client).await?.then_some(());
     time(findings, ["forget", "forget_done"], client.forget("hollow-2"), replaced).await?;
 
+    // If this fails and matters, the second removal says so.
+    drop(client.expect_servers(std::num::NonZeroU32::MIN).await);
     for (timing, name) in [("remove_follower", &other), ("remove_leader", &leader)] {
         let began = Instant::now();
         client.remove_member(name).await.context(timing)?;

@@ -9,7 +9,7 @@ use tailbound_client::{
     Client,
     api::{Event, EventQuery, LogQuery},
 };
-use tailbound_model::{HostName, JobName, TaskId, TaskState};
+use tailbound_model::{HostName, JobKey, TaskId, TaskState};
 use tailbound_transport::clock;
 use tailbound_workloads::spans::Sent;
 
@@ -52,7 +52,7 @@ pub(super) struct Instances {
     cursor: u64,
     /// The hosts that the run means to cut off.
     cut_off: BTreeSet<HostName>,
-    services: BTreeMap<JobName, BTreeMap<TaskId, Instance>>,
+    services: BTreeMap<JobKey, BTreeMap<TaskId, Instance>>,
 }
 
 impl Instance {
@@ -89,7 +89,7 @@ impl Instances {
 
         let all = self.services.iter_mut();
         let all = all.flat_map(|(job, tasks)| tasks.iter_mut().map(move |task| (job, task)));
-        let read = async |(job, (&task, instance)): (&JobName, (&TaskId, &mut Instance))| {
+        let read = async |(job, (&task, instance)): (&JobKey, (&TaskId, &mut Instance))| {
             let query = LogQuery { task: Some(task), ..LogQuery::default() };
             let log = client.logs(job.as_str(), query).await.ok().and_then(|mut it| it.logs.pop());
             let Some(log) = log.filter(|log| log.error.is_none()) else {
@@ -137,7 +137,7 @@ impl Instances {
 
     /// The seed of each task of `job` that sent in `second`, in order. A place that two tasks
     /// filled is there twice.
-    pub fn seeds(&self, job: &JobName, second: u64) -> Vec<u64> {
+    pub fn seeds(&self, job: &JobKey, second: u64) -> Vec<u64> {
         let tasks = self.services.get(job).into_iter().flat_map(BTreeMap::values);
         let mut seeds: Vec<_> = tasks.filter_map(|instance| instance.sends(second)).collect();
         seeds.sort_unstable();
@@ -145,7 +145,7 @@ impl Instances {
     }
 
     /// How many tasks of `job` its hosts may have counted in `second`, whether or not they sent in it.
-    pub fn most_running(&self, job: &JobName, second: u64) -> usize {
+    pub fn most_running(&self, job: &JobKey, second: u64) -> usize {
         let may_run = |instance: &&Instance| {
             let ended = instance.sent.and_then(|sent| sent.to);
             instance.placed.time < (second + EDGE_SECONDS) as f64

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tailbound_api::{Finding, Note};
 use tailbound_hierarchy::Excerpt;
 use tailbound_ledger::{Host, Job, Ledger};
-use tailbound_model::Class;
+use tailbound_model::{Class, JobRef};
 use tailbound_planner::Survey;
 use tailbound_wire::Ground;
 
@@ -22,11 +22,16 @@ pub fn findings(survey: &Survey, recent: &Excerpt, job: &Job) -> Vec<Finding> {
     if let Some(reliance) = job.reliance()
         && let Some(dependent) = survey.ledger.job(reliance.dependent)
     {
-        let (name, target) = (dependent.name(), reliance.target);
+        let (name, target) = (survey.job_name(dependent.id), reliance.target);
         let message = format!("its hosts protect it, since {name} waits for it ({target})");
         findings.push(Finding { host: None, message });
     }
     for dependency in survey.ledger.dependencies(job).into_iter().take(MAX_TOLD) {
+        if dependency.name().team() != job.name().team() {
+            let message = format!("it waits for {}", survey.job_name(dependency.id));
+            findings.push(Finding { host: None, message });
+            continue;
+        }
         let (name, measured) = (dependency.name(), figures::measured(dependency, recent));
         let standing = match dependency.class() {
             Class::Guaranteed => ", which has a promise of its own",
@@ -44,17 +49,25 @@ pub fn findings(survey: &Survey, recent: &Excerpt, job: &Job) -> Vec<Finding> {
     findings
 }
 
-/// Tells of the names in `depends_on` that have no effect.
-pub fn absent(ledger: &Ledger, job: &Job) -> Option<Note> {
-    let names: Vec<_> = ledger.absent_dependencies(job).map(|name| name.as_str()).collect();
-    (!names.is_empty() && !job.stopped).then(|| Note {
-        doubt: false,
-        cause: format!(
-            "`depends_on` names {}, but no such service is running",
-            names.join(" and ")
-        ),
-        cure: "check the spelling, or start it".into(),
-    })
+/// Tells of the names in `depends_on` that have no effect, and of those in `calls` that its team lacks.
+pub fn absent(ledger: &Ledger, job: &Job) -> impl Iterator<Item = Note> {
+    let note = |field: &str, names: Vec<&str>| {
+        (!names.is_empty() && !job.stopped).then(|| Note {
+            doubt: false,
+            cause: format!(
+                "`{field}` names {}, but no such service is running",
+                names.join(" and ")
+            ),
+            cure: "check the spelling, or start it".into(),
+        })
+    };
+    let uncallable = job.spec().template.calling.calls.iter().filter(|name| {
+        let callee = job.name().resolve(name);
+        callee.team() == job.name().team()
+            && ledger.job_named(callee.as_str()).is_none_or(|it| it.stopped)
+    });
+    let awaited = note("depends_on", ledger.absent_dependencies(job).map(JobRef::as_str).collect());
+    awaited.into_iter().chain(note("calls", uncallable.map(JobRef::as_str).collect()))
 }
 
 /// The best-effort jobs that `host` holds back for the sake of `victim`.
@@ -64,7 +77,7 @@ fn cuts(survey: &Survey, host: &Host, victim: &Job) -> Vec<Finding> {
         let held = used.restraint.filter(|it| it.victim == victim.id)?;
         let message = format!(
             "best-effort job {} is held to {:.0}% of its use, since it is {:.0}% likely to hurt {} through the {}",
-            survey.ledger.job(used.job).filter(|_| !matches!(held.ground, Ground::Experiment | Ground::Budget))?.name(),
+            survey.job_name(survey.ledger.job(used.job).filter(|_| !matches!(held.ground, Ground::Experiment | Ground::Budget))?.id),
             used.allowed * 100.0,
             held.confidence * 100.0,
             victim.name(),

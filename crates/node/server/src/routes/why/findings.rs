@@ -5,9 +5,7 @@ use std::collections::BTreeSet;
 use tailbound_api::{Finding, RolloutState, TaskCounts};
 use tailbound_hierarchy::Excerpt;
 use tailbound_ledger::{Host, Job, Task};
-use tailbound_model::{
-    Class, HostName, JobName, MAX_MEASUREMENT_AGE, Resource, TaskState, counted, grouped,
-};
+use tailbound_model::{Class, HostName, Millicores, Resource, TaskState, counted, grouped};
 use tailbound_planner::Survey;
 use tailbound_wire::{Digest, Ground, Resident, Restraint, Tail, Throttle, Work};
 
@@ -65,7 +63,10 @@ pub fn of(survey: &Survey, recent: &Excerpt, job: &Job, only: Option<&HostName>)
         let is_new = said.insert((host.id, message.clone()));
         is_new.then(|| Finding { host: Some(host.name().clone()), message })
     });
-    let measured = measured.map(|measured| format!("its requests: {}", measured.summary));
+    let unknown = (job.class() == Class::Guaranteed && figures::is_unheard(job, recent))
+        .then(|| "unknown, since the last 10 s were not all measured".to_owned());
+    let measured =
+        measured.map(|it| it.summary).or(unknown).map(|it| format!("its requests: {it}"));
     let notes = Hearsay::about(survey, job).notes(job).into_iter();
     let general =
         measured.into_iter().chain(notes.map(|note| format!("{}: {}", note.cause, note.cure)));
@@ -82,7 +83,7 @@ pub fn of(survey: &Survey, recent: &Excerpt, job: &Job, only: Option<&HostName>)
 fn of_job(survey: &Survey, job: &Job) -> impl Iterator<Item = String> {
     let (declared, learned) = (job.spec(), &job.current);
     let sized = (declared.cpu, declared.shape.count()) != (learned.cpu, learned.replicas);
-    let rollout = views::rollout(job);
+    let rollout = crate::routes::versions::rollout(survey, job);
     let general = [
         survey.explain_queue(job),
         survey.explain_forecast(job),
@@ -95,6 +96,11 @@ fn of_job(survey: &Survey, job: &Job) -> impl Iterator<Item = String> {
             )
         }),
         job.blocked.as_ref().map(|reason| format!("it is blocked: {reason}")),
+        rollout
+            .reason
+            .as_ref()
+            .filter(|_| rollout.canary.is_some())
+            .map(|reason| format!("version {} is not promoted yet: {reason}", rollout.version)),
         rollout
             .reason
             .filter(|_| rollout.state == RolloutState::Failed)
@@ -112,7 +118,7 @@ fn of_job(survey: &Survey, job: &Job) -> impl Iterator<Item = String> {
     let harms = job.harms.iter().filter_map(|(victim, harm)| {
         Some(format!(
             "it was shown to hurt {} through the {}, and was then held to {} of its use",
-            survey.ledger.job(*victim)?.name(),
+            survey.ledger.mention(survey.ledger.job(*victim)?.name()),
             harm.resource,
             percent(harm.kept)
         ))
@@ -135,10 +141,10 @@ fn of_task(
         let state = if runs { "runs, but" } else { "is not running:" };
         return Some(format!("task {id} {state} {trouble}"));
     }
-    let (age, digest) = survey.age(host).zip(survey.digest(host))?;
-    if age > MAX_MEASUREMENT_AGE {
-        return Some(format!("the host's measurements are {:.1} s old", age.as_secs_f64()));
+    if let Some(silence) = survey.silence(host) {
+        return Some(format!("the host {silence}, so its requests and throttles are unknown"));
     }
+    let digest = survey.digest(host)?;
     if task.class == Class::BestEffort {
         return throttle(survey, job, digest).or_else(|| crowding(survey, job, digest));
     }
@@ -157,7 +163,8 @@ fn of_task(
         resident.cpu.cores(),
         task.size.cpu
     );
-    let response = (recent > 1.0).then(|| format!("; {}", response(host, digest)));
+    let others = outsiders(digest, Millicores(1000));
+    let response = (recent > 1.0).then(|| format!("{others}; {}", response(host, digest)));
     let response = response.unwrap_or_default();
     // Failures put a host's figure for the tail over its target, however quick they are.
     if recent > 1.0 && failing {
@@ -172,8 +179,8 @@ fn of_task(
             late.unwrap_or_default()
         ));
     }
-    let spike =
-        (worst > recent).then(|| format!(" ({} in its worst recent window)", percent(worst)));
+    let spike = (worst > recent)
+        .then(|| format!(" ({} or more in its worst recent window)", percent(worst)));
     let (tail, spike) = (percent(recent), spike.unwrap_or_default());
     (in_full || recent > 1.0)
         .then(|| format!("task {id} has its tail at {tail} of its target{spike}, {load}{response}"))
@@ -198,9 +205,9 @@ fn throttle(survey: &Survey, job: &Job, digest: &Digest) -> Option<String> {
         0.0 => "frozen".to_owned(),
         share => format!("held to {} of its use, now {}", percent(share), held.cpu),
     };
-    let name = |service| Some(survey.ledger.job(service)?.name());
+    let name = |service| Some(survey.ledger.mention(survey.ledger.job(service)?.name()));
     let cause = match held.restraint.and_then(|it| Some((it, name(it.victim)?))) {
-        Some((restraint, victim)) => ground(restraint, victim),
+        Some((restraint, victim)) => ground(restraint, &victim),
         None if digest.throttle == Throttle::Floor => {
             "since a service on the host was over its target".into()
         }
@@ -224,24 +231,45 @@ fn throttle(survey: &Survey, job: &Job, digest: &Digest) -> Option<String> {
 fn crowding(survey: &Survey, job: &Job, digest: &Digest) -> Option<String> {
     let used = digest.batch.iter().find(|batch| batch.job == job.id)?;
     if used.waiting_cpu.cores() < NOTABLE_WAIT * used.cpu.cores().max(1.0) {
-        return None;
+        // The waits of a job that gets next to nothing are not sampled, so it may be idle or starved.
+        let others = outsiders(digest, Millicores(1000));
+        let may_starve = !others.is_empty() && !is_notable(used.cpu, Millicores(1000));
+        return may_starve.then(|| format!("it is not throttled, and uses {}{others}", used.cpu));
     }
     let others = digest.batch.iter().filter(|other| other.job != job.id);
-    let rival = others.max_by_key(|other| other.cpu).and_then(|other| {
+    let rival = others
+        .max_by_key(|other| other.cpu)
+        .filter(|other| is_notable(other.cpu, used.waiting_cpu));
+    let rival = rival.and_then(|other| {
         let (rival, cpu) = (survey.ledger.job(other.job)?, other.cpu);
         let priority = rival.spec().priority;
-        Some(format!(", and best-effort job {}, of priority {priority}, uses {cpu}", rival.name()))
+        Some(format!(
+            ", and best-effort job {}, of priority {priority}, uses {cpu}",
+            survey.job_name(rival.id)
+        ))
     });
     Some(format!(
-        "it is not throttled, but gets {} and waits for {} more; committed work uses {}{}",
+        "it is not throttled, but gets {} and waits for {} more; committed work uses {}{}{}",
         used.cpu,
         used.waiting_cpu,
         digest.committed_cpu,
+        outsiders(digest, used.waiting_cpu),
         rival.unwrap_or_default()
     ))
 }
 
-fn ground(restraint: Restraint, victim: &JobName) -> String {
+/// Whether `used` explains a good part of the CPU that is `wanted`.
+fn is_notable(used: Millicores, wanted: Millicores) -> bool {
+    used.cores() >= NOTABLE_WAIT * wanted.cores().min(1.0)
+}
+
+/// A clause on the CPU that goes to no task, if that is notable.
+fn outsiders(digest: &Digest, wanted: Millicores) -> String {
+    let clause = || format!(", while programs outside Tailbound's tasks use {}", digest.other_cpu);
+    is_notable(digest.other_cpu, wanted).then(clause).unwrap_or_default()
+}
+
+fn ground(restraint: Restraint, victim: &str) -> String {
     let Restraint { ground, resource, allowed, harmful_rate, confidence, .. } = restraint;
     let amount = |rate: f32| match resource {
         Resource::Cpu | Resource::Cache => format!("{rate:.2} cores"),

@@ -1,8 +1,10 @@
 //! `GET /v1/jobs/NAME/why`: a job's standing, with the measurements and decisions behind it.
 
+mod callers;
+mod culprits;
 pub(super) mod dependencies;
 mod findings;
-mod history;
+pub(super) mod history;
 mod restraints;
 
 use std::sync::Arc;
@@ -11,37 +13,45 @@ use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{Why, WhyQuery};
 use tailbound_hierarchy::Excerpt;
 use tailbound_ledger::{EventKind, Refusal};
-use tailbound_model::{HostName, JobName};
+use tailbound_model::{HostName, JobKey};
 use tailbound_planner::Survey;
 
+use super::inspection::{DEFAULT_PERIOD, ask_for_routes};
 use crate::{
     figures,
-    http::{ApiResult, Cleared, Name, Query, json_aside},
+    http::{ApiResult, Cleared, Name, Query, aside, json_aside},
     replica::Replica,
 };
 
 pub async fn explain(
     State(replica): State<Arc<Replica>>,
     Extension(Cleared { ledger, .. }): Extension<Cleared>,
-    Name(name): Name<JobName>,
+    Name(name): Name<JobKey>,
     Query(query): Query<WhyQuery>,
 ) -> ApiResult<Response> {
+    let ledger = super::with_record(ledger, &name);
+    let (server, known) = (replica.clone(), ledger.clone());
+    let (mut why, suspects) = aside(move || {
+        let recent = figures::recent(&server);
+        server.measurements.survey(&known, |survey| {
+            let job = known.job_named(name.as_str()).filter(|_| query.host.is_none());
+            let (culprits, suspects) =
+                job.map(|job| culprits::among_replicas(&survey, &recent, job)).unwrap_or_default();
+            let mut why = why(&survey, &recent, name, query.host.as_ref())?;
+            why.findings.splice(..0, culprits);
+            Ok((why, suspects))
+        })
+    })
+    .await?;
+    let reports = ask_for_routes(&replica, &ledger, &suspects, DEFAULT_PERIOD).await;
     json_aside(move || {
-        let ledger = super::with_record(ledger, &name);
-        let recent = figures::recent(&replica);
-        replica
-            .measurements
-            .survey(&ledger, |survey| why(&survey, &recent, name, query.host.as_ref()))
+        why.findings.splice(..0, culprits::among_routes(reports.into_iter().sum()));
+        Ok(why)
     })
     .await
 }
 
-fn why(
-    survey: &Survey,
-    recent: &Excerpt,
-    name: JobName,
-    only: Option<&HostName>,
-) -> ApiResult<Why> {
+fn why(survey: &Survey, recent: &Excerpt, name: JobKey, only: Option<&HostName>) -> ApiResult<Why> {
     if let Some(host) = only.filter(|host| survey.ledger.host_named(host.as_str()).is_none()) {
         return Err(Refusal::UnknownHost(host.clone()).into());
     }
@@ -50,14 +60,20 @@ fn why(
     // Events may outlast a job's record, and one that ran was not refused, whatever a deploy of it was.
     let refusal = events.last().filter(|event| event.kind == EventKind::Refused.name());
     let summary = match (job, refusal.and_then(|event| event.reason.as_ref())) {
-        (Some(job), _) => findings::summary(survey, job),
+        (Some(job), _) => {
+            let refusal = history::standing_refusal(survey.ledger, job).and_then(|it| it.reason);
+            let refusal =
+                refusal.map(|reason| format!(". Its latest change was refused: {reason}"));
+            findings::summary(survey, job) + &refusal.unwrap_or_default()
+        }
         (None, Some(reason)) => format!("{name} was refused: {reason}"),
         (None, None) => return Err(Refusal::UnknownJob(name).into()),
     };
     let mut findings = job.map(|job| findings::of(survey, recent, job, only)).unwrap_or_default();
+    findings.extend(job.into_iter().flat_map(|job| callers::findings(survey, recent, job, only)));
     let ties = job.into_iter().flat_map(|job| dependencies::findings(survey, recent, job));
     findings.extend(ties.filter(|it| it.host.as_ref().zip(only).is_none_or(|(a, b)| a == b)));
     let restraints = job.map(|job| restraints::of(survey, job, only)).unwrap_or_default();
-    findings.extend(job.and_then(|job| restraints::finding(job, &restraints)));
+    findings.extend(job.and_then(|job| restraints::finding(survey, job, &restraints)));
     Ok(Why { job: name, summary, findings, restraints, events })
 }

@@ -22,7 +22,8 @@ pub fn of(survey: &Survey, job: &Job, only: Option<&HostName>) -> Vec<Restraint>
         BTreeSet::from_iter(job.live.values()).into_iter().map(|id| survey.ledger.host(*id));
     let hosts = hosts.filter(|host| only.is_none_or(|only| only == host.name()));
     let held = hosts.flat_map(|host| {
-        let batch = survey.digest(host).into_iter().flat_map(|digest| &digest.batch);
+        let batch =
+            crate::views::fresh_digest(survey, host).into_iter().flat_map(|digest| &digest.batch);
         batch.filter(|it| it.allowed < 1.0).filter(concerns).map(move |it| (host, it))
     });
     let restraints = held.filter_map(|(host, held)| {
@@ -51,9 +52,11 @@ pub fn of(survey: &Survey, job: &Job, only: Option<&HostName>) -> Vec<Restraint>
 }
 
 /// Names the other jobs among `restraints`.
-pub fn finding(job: &Job, restraints: &[Restraint]) -> Option<Finding> {
-    let others =
-        restraints.iter().map(|it| it.job.as_str()).filter(|it| *it != job.name().as_str());
+pub fn finding(survey: &Survey, job: &Job, restraints: &[Restraint]) -> Option<Finding> {
+    let others = restraints
+        .iter()
+        .filter(|it| it.job != *job.name())
+        .map(|it| survey.ledger.mention(&it.job));
     let names = Vec::from_iter(BTreeSet::from_iter(others)).join(", ");
     (!names.is_empty())
         .then(|| Finding { host: None, message: format!("held back for its sake: {names}") })

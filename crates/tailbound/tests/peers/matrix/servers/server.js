@@ -1,18 +1,23 @@
 // Reads each request at once. /work then waits for the only worker, before its span starts, and takes 20 ms.
 const fs = require("fs");
-const { PORT, TLS, SPANS, OTEL_EXPORTER_OTLP_ENDPOINT, OTEL_EXPORTER_OTLP_HEADERS } = process.env;
+const { PORT, TLS, SPANS, OTEL_EXPORTER_OTLP_ENDPOINT, OTEL_EXPORTER_OTLP_HEADERS = "" } = process.env;
 
 let worker = Promise.resolve();
+/** @type {object[]} */
 let spans = [];
 const nanos = () => `${Date.now()}000000`;
 
+/** @typedef {import("http").IncomingMessage} Request @typedef {import("http").ServerResponse} Response */
+
+/** @param {Request} request @param {Response} response @param {string} start */
 function answer(request, response, start) {
-  const status = { "/fail": 500, "/shed": 429 }[request.url] ?? 200;
+  const status = { "/fail": 500, "/shed": 429 }[request.url ?? ""] ?? 200;
   response.writeHead(status).end("ok");
   const attributes = [{ key: "http.response.status_code", value: { intValue: status } }];
   if (SPANS) spans.push({ kind: 2, startTimeUnixNano: start, endTimeUnixNano: nanos(), attributes });
 }
 
+/** @param {Request} request @param {Response} response */
 function handle(request, response) {
   if (request.url !== "/work") return answer(request, response, nanos());
   worker = worker.then(async () => {
@@ -33,6 +38,6 @@ setInterval(() => {
 }, 100);
 
 const keys = TLS && { key: fs.readFileSync(`${TLS}/key.pem`), cert: fs.readFileSync(`${TLS}/cert.pem`) };
-const server = TLS ? require("https").createServer(keys, handle) : require("http").createServer(handle);
+const server = keys ? require("https").createServer(keys, handle) : require("http").createServer(handle);
 server.keepAliveTimeout = 600_000;
-server.listen(+PORT, "127.0.0.1");
+server.listen(Number(PORT), "127.0.0.1");

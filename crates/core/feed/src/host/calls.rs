@@ -1,0 +1,167 @@
+//! What a host's router has counted, until the host's next delta takes it.
+//!
+//! A router counts as one task of each job that it calls, under the number [`called`] gives. So a router
+//! that is silent lowers the coverage of the callers' windows, as a silent replica does that of its job's.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use tailbound_model::{JobId, Millicores, Mono};
+use tailbound_routing::RouterReport;
+use tailbound_sketch::Summary;
+
+use crate::{FleetTime, JobWindow, called};
+
+/// How many seconds wait for a router that is behind. Older ones stay uncovered.
+const MAX_UNVOUCHED: usize = 60;
+/// What a router kept through its agent's absence goes up in deltas of this many windows.
+const WINDOWS_PER_DELTA: usize = 512;
+/// Beyond this the oldest go, whose seconds are uncovered.
+const MAX_WINDOWS: usize = 16 * WINDOWS_PER_DELTA;
+/// The router's CPU is averaged over about this long.
+const CPU_AVERAGED: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub(super) struct Calls {
+    /// By the latest report. They are still expected when the router has died.
+    jobs: Vec<JobId>,
+    /// How far each worker that is connected has reported, and its CPU time. There are several during an upgrade.
+    workers: BTreeMap<u64, (Mono, Duration)>,
+    /// The cores that they used, as of when.
+    cores: (f64, Mono),
+    /// When a worker last came or went, and so when requests may last have gone uncounted.
+    whole_from: Mono,
+    windows: VecDeque<(Mono, JobId, Summary)>,
+    /// The seconds that are closed, with the jobs that they listed.
+    unvouched: VecDeque<(u64, Vec<JobId>)>,
+}
+
+impl Calls {
+    pub fn handle_report(&mut self, now: Mono, worker: u64, report: RouterReport) {
+        match self.workers.insert(worker, (report.through, report.cpu_time)) {
+            None => self.whole_from = now,
+            Some((_, before)) => {
+                let used = report.cpu_time.saturating_sub(before);
+                self.cores = (self.cores(now) + used.div_duration_f64(CPU_AVERAGED), now);
+            }
+        }
+        self.jobs = report.jobs;
+        self.jobs.sort_unstable();
+        self.jobs.dedup();
+        self.windows.extend(report.windows);
+        if let excess @ 1.. = self.windows.len().saturating_sub(MAX_WINDOWS) {
+            self.windows.drain(..excess);
+            self.whole_from = now;
+        }
+    }
+
+    fn cores(&self, now: Mono) -> f64 {
+        self.cores.0 * (1.0 - now.since(self.cores.1).div_duration_f64(CPU_AVERAGED)).max(0.0)
+    }
+
+    /// In whole tenths of a core, so that a router that is all but idle takes no room.
+    pub fn cpu(&self, now: Mono) -> Millicores {
+        Millicores((self.cores(now) * 10.0) as u32 * 100)
+    }
+
+    pub fn handle_gone(&mut self, now: Mono, worker: u64) {
+        self.workers.remove(&worker);
+        self.whole_from = now;
+    }
+
+    /// The windows for a delta that closes a second, or for the last delta of an agent.
+    pub fn take(&mut self, time: FleetTime, closed: Option<u64>) -> Vec<JobWindow> {
+        let empty = |job: &JobId, second| JobWindow::empty(called(*job), second);
+        let mut taken = Vec::new();
+        let count = self.windows.len().min(WINDOWS_PER_DELTA + self.jobs.len());
+        for (middle, job, requests) in self.windows.drain(..count) {
+            taken.push_mut(empty(&job, time.second(middle))).series.add_both(&requests);
+        }
+        let through =
+            self.workers.values().map(|it| &it.0).min().filter(|_| self.windows.is_empty());
+        let is_reported = |second: u64| through.is_some_and(|it| time.nearest_second(*it) > second);
+        let is_whole = |second| is_reported(second) && time.start_of(second) >= self.whole_from;
+        for (second, jobs) in self.unvouched.iter().filter(|(second, _)| is_whole(*second)) {
+            let kept = jobs.iter().filter(|job| self.jobs.binary_search(job).is_ok());
+            taken.extend(kept.map(|job| JobWindow { measured: 1.0, ..empty(job, *second) }));
+        }
+        if let Some(second) = closed.filter(|_| !self.jobs.is_empty()) {
+            let (tasks, measured) = (1, is_whole(second).into());
+            taken.extend(self.jobs.iter().map(|it| JobWindow {
+                tasks,
+                measured,
+                ..empty(it, second)
+            }));
+            self.unvouched.push_back((second, self.jobs.clone()));
+        }
+        self.unvouched.retain(|(second, _)| !is_reported(*second));
+        self.unvouched.drain(..self.unvouched.len().saturating_sub(MAX_UNVOUCHED));
+        taken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailbound_model::UnixMillis;
+    use tailbound_sketch::Recorder;
+
+    use super::*;
+
+    fn at(second: u64) -> Mono {
+        Mono(second * 1_000_000_000)
+    }
+
+    /// A worker reports one request in the second that has just ended.
+    fn report(calls: &mut Calls, worker: u64, second: u64) {
+        let mut one = Recorder::default();
+        one.record(Duration::from_millis(1), false);
+        let (jobs, through) = (vec![JobId(1)], at(second + 1));
+        let windows = vec![(through - Duration::from_millis(500), JobId(1), one.summary())];
+        let report = RouterReport { through, jobs, windows, ..RouterReport::default() };
+        calls.handle_report(through, worker, report);
+    }
+
+    /// The seconds of the requests that the close of `second` takes, and those that it vouches for.
+    fn close(calls: &mut Calls, second: u64) -> [Vec<u64>; 2] {
+        let taken = calls.take(FleetTime::at(Mono(0), UnixMillis(0)), Some(second));
+        assert_eq!(taken.iter().map(|it| it.tasks).sum::<u32>(), 1);
+        let wanted: [fn(&&JobWindow) -> bool; 2] =
+            [|it| !it.series.is_empty(), |it| it.measured > 0.0];
+        wanted.map(|wanted| taken.iter().filter(wanted).map(|it| it.second).collect())
+    }
+
+    #[test]
+    fn the_routers_cpu_is_that_of_all_its_workers_and_fades_when_they_have_gone() {
+        let mut calls = Calls::default();
+        for (second, worker) in (100..160).flat_map(|second| [(second, 1), (second, 2)]) {
+            let cpu_time = Duration::from_millis(second * 380);
+            calls.handle_report(
+                at(second),
+                worker,
+                RouterReport { cpu_time, ..Default::default() },
+            );
+        }
+        assert_eq!([calls.cpu(at(159)), calls.cpu(at(170))], [Millicores(700), Millicores(0)]);
+    }
+
+    #[test]
+    fn a_second_is_covered_once_every_worker_has_reported_it_and_none_was_lost() {
+        let calls = &mut Calls::default();
+        report(calls, 1, 10);
+        assert_eq!(close(calls, 10), [vec![10], vec![]]);
+        report(calls, 1, 11);
+        assert_eq!(close(calls, 11), [[11], [11]]);
+        assert_eq!(close(calls, 12), [[0; 0]; 2]);
+        report(calls, 1, 12);
+        assert_eq!(close(calls, 13), [[12], [12]]);
+
+        [1, 2].into_iter().for_each(|worker| report(calls, worker, 13));
+        report(calls, 2, 14);
+        assert_eq!(close(calls, 14), [vec![13, 13, 14], vec![]]);
+        calls.handle_gone(at(15), 1);
+        report(calls, 2, 15);
+        assert_eq!(close(calls, 15), [[15], [15]]);
+    }
+}

@@ -1,0 +1,78 @@
+//! Merges the old deltas that hosts send after an overload.
+//!
+//! They trickle in, and for many seconds at once. Sent on at each [`super::MERGE_INTERVAL`], hardly any
+//! would merge, and catching up would cost the servers many times what keeping up does.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tailbound_model::Mono;
+
+use super::Merger;
+use crate::Bundle;
+
+/// How long a relay gathers each old second.
+pub(crate) const BACKLOG_HELD: Duration = Duration::from_secs(1);
+/// About 300 MB. Beyond it, nothing is held.
+const MAX_CELLS: usize = 150_000;
+
+/// The old seconds that a relay is gathering.
+#[derive(Debug, Default)]
+pub struct Backlog {
+    /// Deltas that were made before this fleet second are held.
+    old_before: u64,
+    /// By the second in which their deltas were made, each with when it is due.
+    seconds: BTreeMap<u64, (Mono, Merger)>,
+}
+
+impl Backlog {
+    /// Holds the bundle, or else yields one to be merged as usual.
+    pub fn push(&mut self, now: Mono, bundle: Bundle) -> Option<Bundle> {
+        let made = bundle.contributors.iter().map(|one| one.made).max().unwrap_or(u64::MAX);
+        if made >= self.old_before || bundle.contributors.iter().any(|one| !one.bad.is_empty()) {
+            return Some(bundle);
+        }
+        let gathering = self.seconds.entry(made);
+        gathering.or_insert_with(|| (now + BACKLOG_HELD, Merger::default())).1.push(bundle)
+    }
+
+    /// Yields what is due. `present` is the fleet second, if hosts are catching up: see
+    /// [`super::Router::catching_up`]. Call it every [`super::MERGE_INTERVAL`].
+    pub fn poll(&mut self, now: Mono, present: Option<u64>) -> Vec<Merger> {
+        self.old_before = present.map_or(0, |second| second.saturating_sub(1));
+        let cells: usize = self.seconds.values().map(|(_, merger)| merger.cells()).sum();
+        let due = self.seconds.extract_if(.., |_, (due, _)| now >= *due || cells > MAX_CELLS);
+        due.map(|(_, (_, merger))| merger).collect()
+    }
+}
+
+#[test]
+fn old_seconds_are_held_only_while_hosts_catch_up_and_never_if_they_are_bad() {
+    use tailbound_model::{Incarnation, JobId};
+
+    let delta = |made, bad: &[(u64, JobId)]| {
+        let name = crate::Contributor {
+            host: "host".parse().unwrap(),
+            incarnation: Incarnation(1),
+            sequence: made,
+            kept_from: 1,
+            made,
+            closes: None,
+            bad: bad.into(),
+            vouches: Vec::new(),
+        };
+        Bundle { contributors: vec![name], ..Bundle::default() }
+    };
+    let (mut backlog, at) = (Backlog::default(), |millis| Mono(0) + Duration::from_millis(millis));
+    assert!(backlog.push(at(0), delta(50, &[])).is_some());
+    backlog.poll(at(0), Some(100));
+    assert!(backlog.push(at(0), delta(99, &[])).is_some());
+    assert!(backlog.push(at(0), delta(97, &[(96, JobId(1))])).is_some());
+    for (millis, made) in [(0, 50), (400, 49), (800, 50)] {
+        assert_eq!(backlog.push(at(millis), delta(made, &[])), None);
+    }
+    let sizes = [900, 1000, 1400].map(|millis| {
+        let due = backlog.poll(at(millis), None).into_iter();
+        Vec::from_iter(due.map(|mut it| it.take().unwrap().contributors.len()))
+    });
+    assert_eq!(sizes, [vec![], vec![2], vec![1]]);
+}

@@ -1,0 +1,143 @@
+//! Slow links do not move fleet time, and what was measured before it was known gets its true date.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tailbound_feed::{Beacon, Down, FleetClock, FleetTime, History, Router, Up};
+use tailbound_model::{Incarnation, Mono};
+
+use crate::{
+    fleet::{Fleet, JOB, name, requests, wall},
+    windows::PER_HOST,
+};
+
+const TICK: Duration = Duration::from_millis(50);
+
+/// Three servers and a relay, whose lists of beacons take some time to reach them.
+struct Servers {
+    now: Mono,
+    clocks: [FleetClock; 3],
+    skews: [i64; 3],
+    relay: Router,
+    on_the_way: VecDeque<(Mono, Vec<Beacon>)>,
+}
+
+impl Servers {
+    fn new(skews: [i64; 3]) -> Self {
+        let now = Mono(1_000_000_000);
+        let clocks = skews.map(|skew| FleetClock::new(FleetTime::at(now, wall(now, skew))));
+        Self { now, clocks, skews, relay: Router::default(), on_the_way: VecDeque::new() }
+    }
+
+    /// Returns the largest error of any server's time, in milliseconds.
+    fn run(&mut self, ticks: u32, delay: Duration, are_paused: bool) -> u64 {
+        let mut worst = 0;
+        for _ in 0..ticks {
+            self.now = self.now + TICK;
+            let now = self.now;
+            self.on_the_way.push_back((now + delay, self.relay.beacons(now)));
+            if are_paused {
+                continue;
+            }
+            let due = self.on_the_way.iter().take_while(|(at, _)| *at <= now).count();
+            let lists = Vec::from_iter(self.on_the_way.drain(..due));
+            for (index, clock) in self.clocks.iter_mut().enumerate() {
+                let (replica, own) = (Incarnation(index as u64), wall(now, self.skews[index]));
+                for (_, list) in &lists {
+                    clock.handle_relayed(now, FleetTime::at(now, own), replica, list);
+                    worst = worst.max(clock.time().millis(now).0.abs_diff(wall(now, 0).0));
+                }
+                let beacons = vec![Beacon {
+                    name: name(format!("server-{index}")),
+                    replica,
+                    sent: now,
+                    wall: own,
+                    timing: clock.timing(),
+                    leading: false,
+                    servers: 3,
+                    progress: Default::default(),
+                }];
+                clock.handle_beacons(now, FleetTime::at(now, own), &beacons);
+                self.relay.handle_down(now, Down::Pulse(beacons));
+            }
+        }
+        worst
+    }
+}
+
+#[test]
+fn servers_that_start_or_pause_behind_a_slow_link_keep_the_true_time() {
+    let slow = Duration::from_secs(2);
+    assert_eq!(Servers::new([0; 3]).run(2000, slow, false), 0);
+
+    let mut servers = Servers::new([0; 3]);
+    servers.run(100, Duration::ZERO, false);
+    for _ in 0..50 {
+        servers.run(4, slow, true);
+        assert_eq!(servers.run(40, slow, false), 0);
+    }
+}
+
+#[test]
+fn one_wrong_clock_of_three_is_outvoted_from_a_start_and_at_once_later() {
+    for skew in [-70, 1, 70] {
+        let mut servers = Servers::new([skew, 0, 0]);
+        servers.run(6, Duration::ZERO, false);
+        assert!(servers.run(2000, Duration::ZERO, false) <= 50, "{skew}");
+        assert!(servers.clocks.iter().all(|clock| clock.agreed().is_some()));
+        for skews in [[0; 3], [0, skew, 0]] {
+            servers.skews = skews;
+            assert!(servers.run(2000, Duration::ZERO, false) <= 50, "{skews:?}");
+        }
+    }
+}
+
+#[test]
+fn a_server_with_a_wrong_clock_follows_its_peers_back() {
+    let mut servers = Servers::new([-300, 70, 70]);
+    servers.run(100, Duration::ZERO, false);
+    servers.skews = [-300, 0, 0];
+    servers.run(6, Duration::ZERO, false);
+    assert!(servers.run(100, Duration::ZERO, false) <= 50);
+}
+
+#[test]
+fn what_a_host_measured_before_it_knew_fleet_time_is_counted_in_its_true_second() {
+    for (skew, restarts) in [(70, false), (-70, false), (70, true), (-70, true), (0, true)] {
+        let mut fleet = Fleet::new(1, 1);
+        fleet.replicas.iter_mut().for_each(|replica| replica.skew_seconds = skew);
+        fleet.hosts[0].reachable = false;
+        fleet.run(100_000);
+        let second = (fleet.second() - 1).saturating_add_signed(skew);
+        fleet.close(0, requests(PER_HOST, 0));
+        fleet.run(2000);
+        if restarts {
+            let old = &fleet.hosts[0];
+            let (start, spill) =
+                (old.hello.incarnation, old.feed.spill(fleet.now, Duration::ZERO, 0));
+            fleet.hosts[0] = fleet.new_host(0);
+            fleet.hosts[0].feed.inherit(start, spill.unwrap().deltas);
+        }
+        fleet.hosts[0].reachable = true;
+        fleet.run(10_000);
+        for replica in &fleet.replicas {
+            let windows = replica.history.latency(JOB, second - 200..second + 200, 1);
+            let busy = windows.iter().filter(|it| !it.sketch.is_empty());
+            let counts = Vec::from_iter(busy.map(|it| (it.start, it.sketch.count())));
+            assert_eq!(counts, [(second, PER_HOST)], "{skew} s, restarting: {restarts}");
+        }
+    }
+}
+
+#[test]
+fn a_server_gives_no_receipt_for_requests_that_it_does_not_count() {
+    let mut fleet = Fleet::new(1, 1);
+    fleet.run(2000);
+    fleet.close(0, requests(PER_HOST, 0));
+    let sent = fleet.hosts[0].feed.poll(fleet.now).into_iter();
+    let mut bundles = sent.filter_map(|up| if let Up::Bundle(it) = up { Some(it) } else { None });
+    let undated = tailbound_feed::Bundle { dated: 0, ..bundles.next().unwrap() };
+    let (right, mut history) = (fleet.second(), History::new(Incarnation(1), fleet.second() - 70));
+    assert_eq!(history.handle_bundle(right - 70, undated.clone()), []);
+    assert_eq!(history.handle_bundle(right, undated).len(), 1);
+    assert_eq!(history.latency(JOB, right - 1..right, 1)[0].sketch.count(), PER_HOST);
+}

@@ -1,0 +1,133 @@
+//! Fills in the `${NAME}` variables that `--set` gives.
+//!
+//! A value goes into a string that has been parsed already, so no quote or newline in it can change the
+//! job. The same syntax is a shell's and the host's, so a name that is not set stays as it is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    Error,
+    limits::MAX_FILE_BYTES,
+    tree::{Node, Value},
+};
+
+/// What a host or a shell sets for a task. A final `_` matches any ending.
+#[rustfmt::skip]
+const SET_FOR_TASKS: &[&str] = &[
+    "PORT", "PORT_", "VOLUME_", "ADDRESS_", "TAILBOUND_", "OTEL_", "HOME", "PATH", "USER", "TMPDIR", "LANG",
+    "PWD", "OLDPWD", "PPID", "UID", "HOSTNAME", "RANDOM", "SECONDS", "IFS", "BASH_",
+];
+
+/// Reads the argument of `--set`.
+pub fn parse_setting(text: &str) -> Result<(String, String), &'static str> {
+    match text.split_once('=').map(|(name, value)| (name.trim(), value)) {
+        Some(("PORT", _)) => Err("PORT is set for each task by its host; choose another name"),
+        Some((name, value)) if is_name(name) => Ok((name.into(), value.into())),
+        _ => Err("write NAME=VALUE, where NAME has letters, digits and '_'"),
+    }
+}
+
+fn is_in_name(character: char) -> bool {
+    character.is_ascii_alphanumeric() || character == '_'
+}
+
+fn is_name(text: &str) -> bool {
+    text.chars().all(is_in_name) && text.starts_with(|first: char| !first.is_ascii_digit())
+}
+
+/// The names to which a script may assign. Those stand without a `$`, as in `for day in`, but not in a
+/// comment, nor beside their own use, as the key does in `HOST=${HOST}`.
+fn assigned_in(text: &str) -> BTreeSet<&str> {
+    let lines = text.lines().filter(|line| !line.trim_start().starts_with('#'));
+    let mut assigned = BTreeSet::new();
+    for statement in lines.flat_map(|line| line.split([';', '&', '|'])) {
+        let uses = statement.split("${").skip(1).filter_map(|it| Some(it.split_once('}')?.0));
+        let used = BTreeSet::from_iter(uses);
+        let rests = statement.split("${").enumerate().map(|(at, piece)| match at {
+            0 => piece,
+            _ => piece.trim_start_matches(is_in_name),
+        });
+        let words = rests.flat_map(|rest| rest.split(|it| !is_in_name(it) && it != '$'));
+        assigned.extend(words.filter(|word| !used.contains(word)));
+    }
+    assigned
+}
+
+/// What became of one file's variables.
+#[derive(Debug, Default)]
+pub struct Filled {
+    /// The names that were filled in.
+    pub used: BTreeSet<String>,
+    /// The first use of each name that is not set, and that nothing in the task seems to set either.
+    pub unset: BTreeMap<String, Error>,
+    added_bytes: usize,
+}
+
+impl Filled {
+    /// Fills in every text at or below `node`. `is_own` tells the job's environment variables.
+    pub(crate) fn fill(
+        &mut self,
+        node: &mut Node,
+        values: &BTreeMap<String, String>,
+        is_own: &dyn Fn(&str) -> bool,
+    ) -> Result<(), Error> {
+        match &mut node.value {
+            Value::List(items) => items.iter_mut().try_for_each(|it| self.fill(it, values, is_own)),
+            Value::Table(entries) => {
+                entries.iter_mut().try_for_each(|it| self.fill(&mut it.node, values, is_own))
+            }
+            Value::Text(text) if text.contains("${") => {
+                let text = std::mem::take(text);
+                node.value = Value::Text(self.fill_text(&text, node, values, is_own)?);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn fill_text(
+        &mut self,
+        text: &str,
+        node: &Node,
+        values: &BTreeMap<String, String>,
+        is_own: &dyn Fn(&str) -> bool,
+    ) -> Result<String, Error> {
+        let assigned = assigned_in(text);
+        let is_for_the_task = |name: &str| {
+            let is_given = |it: &&str| *it == name || it.ends_with('_') && name.starts_with(it);
+            SET_FOR_TASKS.iter().any(is_given)
+                || !node.path.starts_with("env.") && (is_own(name) || assigned.contains(name))
+        };
+        let mut pieces = text.split("${");
+        let mut filled = String::from_iter(pieces.next());
+        let mut is_escaped = filled.ends_with('$');
+        for piece in pieces {
+            match piece.split_once('}').filter(|(name, _)| is_name(name)) {
+                Some(_) if is_escaped && !values.is_empty() => filled.extend(["{", piece]),
+                Some((name, rest)) if values.contains_key(name) => {
+                    self.added_bytes += values[name].len();
+                    if self.added_bytes > MAX_FILE_BYTES {
+                        let limit = MAX_FILE_BYTES >> 10;
+                        return Err(
+                            node.error(format!("the variables add over {limit} KiB to the job"))
+                        );
+                    }
+                    filled.extend([&values[name], rest]);
+                    self.used.insert(name.into());
+                }
+                named => {
+                    if let Some((name, _)) = named.filter(|(name, _)| !is_for_the_task(name)) {
+                        self.unset.entry(name.into()).or_insert_with(|| {
+                            node.error(format!(
+                                "uses ${{{name}}}, which is not set; add --set {name}=VALUE"
+                            ))
+                        });
+                    }
+                    filled.extend(["${", piece]);
+                }
+            }
+            is_escaped = piece.ends_with('$');
+        }
+        Ok(filled)
+    }
+}

@@ -1,0 +1,64 @@
+//! Changes to tokens, secrets and the certificate authority.
+
+use tailbound_model::Template;
+
+use crate::{AccessChange, Change, Event, EventKind, Ledger, Refusal};
+
+impl Ledger {
+    pub(crate) fn apply_access(&mut self, change: &AccessChange) -> Result<(), Refusal> {
+        let team = self.access.owner(change);
+        let team = team.map(|team| self.team(team).map(|_| team.into())).transpose()?;
+        self.change_access(change)?;
+        self.record(Event { team, ..Event::new(EventKind::Access).because(&*change.told()) });
+        Ok(())
+    }
+
+    fn change_access(&mut self, change: &AccessChange) -> Result<(), Refusal> {
+        let (AccessChange::SetSecret(name, _) | AccessChange::RemoveSecret(name)) = change else {
+            return self.change_credentials(change);
+        };
+        let uses = |template: &Template| template.secret_names().any(|it| it == name.name());
+        let jobs = self.jobs.values().filter(|job| {
+            job.ended.is_none()
+                && job.name().team() == name.team()
+                && job.templates.values().any(|it| uses(it))
+        });
+        let (users, earlier_users): (Vec<_>, Vec<_>) = jobs.cloned().partition(|job| {
+            let mut releases =
+                [&job.current].into_iter().chain(job.stable()).chain(job.previous_program());
+            releases.any(|it| uses(&it.spec.template))
+                || self.tasks_of(job).any(|(task, _)| uses(&job.templates[&task.revision]))
+                || job.revisions_to_run().any(|revision| uses(&job.templates[&revision]))
+        });
+        if let (AccessChange::RemoveSecret(_), Some(user)) = (change, users.first()) {
+            return Err(Refusal::Invalid(format!(
+                "job {} uses the secret {name}, or would after a rollback; stop or change it first",
+                user.name()
+            )));
+        }
+        if let AccessChange::SetSecret(_, value) = change {
+            for user in &users {
+                let fits =
+                    self.access.check_size(user.name(), &user.spec().template, Some((name, value)));
+                let refuse =
+                    |excess| format!("job {} has other secrets too: {excess}", user.name());
+                fits.map_err(|excess| Refusal::Invalid(refuse(excess)))?;
+            }
+        }
+        if let AccessChange::RemoveSecret(_) = change {
+            self.check_secret_is_unrouted(name)?;
+        }
+        self.access.apply(change, self.version)?;
+        self.note_secret_for_routes(name);
+        if let AccessChange::RemoveSecret(_) = change {
+            earlier_users.iter().for_each(|job| self.forget_versions_through(job.id, uses));
+        }
+        users.iter().flat_map(|job| job.live.values()).for_each(|host| self.reassign(*host));
+        Ok(())
+    }
+}
+
+/// Unless it adds one, such a change leaves a value in the log that the state does not hold.
+pub(super) fn names_a_secret(change: &Change) -> bool {
+    matches!(change, Change::Access(AccessChange::SetSecret(..) | AccessChange::RemoveSecret(_)))
+}

@@ -1,0 +1,78 @@
+//! The steps by which replicas are replaced.
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::JobId;
+
+use super::Named;
+use crate::{Ledger, Outgoing, Reason, Step, TaskRef, outcome::Rejection};
+
+/// One such change.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant's text explains its fields")]
+pub enum RolloutChange {
+    /// Ends the rollout of `version`, with the reason if it failed.
+    Settle { job: JobId, version: u32, failure: Option<String> },
+    /// Has a replica's host load-test it.
+    Drive(TaskRef),
+    /// Lets the replicas of `version`, which waited for its load test, have traffic.
+    Publish { job: JobId, version: u32 },
+    /// Records that a replica has passed the checks of a replacement.
+    Trust(TaskRef),
+    /// Records how the replicas that the job's rollout replaces are doing.
+    SetBar { job: JobId, bar: crate::Bar },
+    /// Takes the replacement of `old` one step further.
+    Advance { old: Outgoing, reason: Reason, step: Step },
+    /// Frees the room that the job's replicas keep for a rollback, before its rollout ends.
+    FreeKeptRoom(JobId),
+    /// Records that a replica has begun or ended a run of bad windows.
+    Bout { task: TaskRef, is_on: bool },
+    /// Records how the canaries of `version` and the old replicas have done so far.
+    Compare { job: JobId, version: u32, evidence: Box<crate::CanaryEvidence> },
+    /// Lends the places of the canaries of `version` to the old version, or takes them back.
+    Lend { job: JobId, version: u32, lent: bool },
+}
+
+impl RolloutChange {
+    pub(super) fn names(&self) -> Named {
+        match self {
+            Self::Settle { job, .. }
+            | Self::Publish { job, .. }
+            | Self::SetBar { job, .. }
+            | Self::Compare { job, .. }
+            | Self::Lend { job, .. }
+            | Self::FreeKeptRoom(job) => (Some(*job), [None; 2]),
+            Self::Advance { old, .. } => (Some(old.job), [Some(old.reference()), None]),
+            Self::Drive(task) | Self::Trust(task) | Self::Bout { task, .. } => {
+                (None, [Some(*task), None])
+            }
+        }
+    }
+
+    pub(super) fn apply(&self, ledger: &mut Ledger) -> Result<(), Rejection> {
+        match self {
+            Self::Settle { job, version, failure } => {
+                ledger.settle(*job, *version, failure.as_deref())?;
+            }
+            Self::Compare { job, version, evidence } => {
+                ledger.note_evidence(*job, *version, evidence)?
+            }
+            Self::Lend { job, version, lent } => ledger.lend_places(*job, *version, *lent)?,
+            Self::Drive(task) => ledger.drive(*task)?,
+            Self::Publish { job, version } => ledger.publish(*job, *version)?,
+            Self::Trust(task) => ledger.trust(*task)?,
+            Self::Bout { task, is_on } => ledger.note_bout(*task, *is_on)?,
+            Self::SetBar { job, bar } => {
+                ledger.active_job(*job)?;
+                ledger.course_mut(*job).bar = Some(*bar);
+            }
+            Self::Advance { old, reason, step } => {
+                ledger.advance_replacement(*old, *reason, step)?
+            }
+            Self::FreeKeptRoom(job) => {
+                ledger.active_job(*job)?;
+                ledger.release_kept_room(*job);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,410 @@
+//! The numbered runs of batch jobs, and the order that `after` puts them in.
+//!
+//! A run is tied to particular runs of the jobs before it when it is asked for, so that two days of one
+//! pipeline can be under way at once. It has no tasks until all of those have succeeded.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{JobId, JobKey, JobSpec, RunState, Shape, TaskState};
+
+use crate::{Event, EventKind, Job, JobState, Ledger, Queued, Refusal, Task, events::bounded};
+
+/// Of one job's runs, those that may wait or run at once.
+const MAX_OPEN_RUNS: usize = 100;
+/// Those that are listed, ended ones included.
+const MAX_RUNS: usize = MAX_OPEN_RUNS + RUNS_IN_A_RECORD;
+pub(crate) const RUNS_IN_A_RECORD: usize = 16;
+
+/// One request to run all of a batch job's tasks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BatchRun {
+    /// Counts the job's runs from 1. A task of a release that had no such ids is of run 0.
+    pub id: u32,
+    /// The version that it runs.
+    pub version: u32,
+    /// How far it has come.
+    pub state: RunState,
+    /// Its number of tasks.
+    pub tasks: u32,
+    /// Those that succeeded.
+    pub succeeded: u32,
+    /// Those that failed with no retry left.
+    pub failed: u32,
+    /// The runs that it still waits for.
+    pub awaits: Box<[(JobKey, u32)]>,
+    /// Why it did not succeed, or will not.
+    pub reason: Option<Arc<str>>,
+    pub(crate) revision: u32,
+    pub(crate) retries: u32,
+    pub(crate) timeout: Option<Duration>,
+    /// Whether an earlier run was unfinished when it was asked for. The job's counters then cover both.
+    #[serde(default)]
+    pub overlaps: bool,
+}
+
+/// What a client may say of a run besides its job's file.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunTerms {
+    /// Whether the job's unfinished runs go on though this one is of another version.
+    pub alongside: bool,
+    /// The run to wait for, of each job in `after` for which that is not simply the latest.
+    pub after: BTreeMap<JobKey, u32>,
+}
+
+impl BatchRun {
+    /// Whether it waits or runs.
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, RunState::Waiting | RunState::Running)
+    }
+}
+
+impl Job {
+    /// Its latest runs, oldest first.
+    ///
+    /// Most jobs run once and succeed, and a cluster may keep a million. So such a run is not stored:
+    /// the job's own counters imply it.
+    pub fn runs(&self) -> Arc<[BatchRun]> {
+        let is_implied = self.runs.is_empty() && self.is_idle() && self.has_succeeded();
+        let (state, succeeded) = (RunState::Succeeded, self.current.replicas);
+        match self.next_run().filter(|_| is_implied) {
+            Some(first) => [BatchRun { state, succeeded, ..first }].into(),
+            None => self.runs.clone(),
+        }
+    }
+
+    /// How many tasks the runs that its counters cover have, including those that will never start.
+    pub fn counted_tasks(&self) -> u64 {
+        let is_counted = self.run_of_version().is_some();
+        let first = self.runs.iter().rposition(|run| !run.overlaps).unwrap_or(0);
+        let runs = self.runs[first..].iter().filter(|_| is_counted);
+        // The counters also cover ended runs that are no longer listed.
+        let left = runs.map(|run| u64::from(run.tasks.saturating_sub(run.succeeded + run.failed)));
+        (self.succeeded + self.failed + left.sum::<u64>()).max(self.current.replicas.into())
+    }
+
+    fn has_succeeded(&self) -> bool {
+        self.failed == 0 && self.succeeded >= self.current.replicas.into()
+    }
+
+    /// Drops what an ended job's other fields imply: its only template, and its only run.
+    pub(crate) fn shrink(&mut self) {
+        if self.templates.keys().eq([&self.current.revision]) && self.good.is_empty() {
+            self.templates = BTreeMap::new();
+        }
+        if matches!(&self.runs[..], [only] if only.version == self.current.version && only.state == RunState::Succeeded)
+            && self.has_succeeded()
+        {
+            self.runs = Arc::default();
+        }
+    }
+
+    /// Undoes that, before its counters or its version change.
+    pub(crate) fn unshrink(&mut self) {
+        self.templates.insert(self.current.revision, self.spec().template.clone());
+        self.runs = self.runs();
+    }
+
+    /// A new run of its present version, if that is a batch job's.
+    fn next_run(&self) -> Option<BatchRun> {
+        let Shape::Batch { retries, .. } = self.spec().shape else { return None };
+        Some(BatchRun {
+            id: self.runs.last().map_or(1, |last| last.id + 1),
+            version: self.current.version,
+            state: RunState::Waiting,
+            tasks: self.current.replicas,
+            succeeded: 0,
+            failed: 0,
+            awaits: Box::default(),
+            reason: None,
+            revision: self.current.revision,
+            retries,
+            timeout: self.spec().timeout,
+            overlaps: self.runs.iter().any(BatchRun::is_open),
+        })
+    }
+
+    /// Whether one of them waits for another job.
+    pub fn awaits_others(&self) -> bool {
+        self.runs.iter().any(|run| run.state == RunState::Waiting)
+    }
+
+    /// The id of its present version's latest run.
+    pub(crate) fn run_of_version(&self) -> Option<u32> {
+        self.runs.last().filter(|run| run.version == self.current.version).map(|run| run.id)
+    }
+
+    pub(crate) fn run_numbered(&self, id: u32) -> Option<&BatchRun> {
+        self.runs.iter().rfind(|run| run.id == id)
+    }
+
+    /// The revisions of which it may yet start tasks for a run.
+    pub(crate) fn revisions_to_run(&self) -> impl Iterator<Item = u32> {
+        self.runs.iter().filter(|run| run.is_open()).map(|run| run.revision)
+    }
+
+    /// The run that a job which comes after this one would wait for.
+    fn run_to_follow(&self) -> u32 {
+        let latest = self.runs().last().map_or(self.has_no_run().into(), |run| run.id);
+        self.restarted_run().unwrap_or(latest)
+    }
+
+    /// The id that a run which was cut short will have, once its tasks have gone and it starts again.
+    fn restarted_run(&self) -> Option<u32> {
+        self.runs.last().filter(|_| self.run_cut_short).map(|cut| cut.id + 1)
+    }
+
+    fn has_no_run(&self) -> bool {
+        !self.spec().shape.is_batch() || self.schedule().is_some()
+    }
+
+    /// `None` if that run is no longer known.
+    fn state_of_run(&self, id: u32) -> Option<RunState> {
+        match (id, self.state()) {
+            (0, JobState::Succeeded) if self.runs.is_empty() => Some(RunState::Succeeded),
+            (0, JobState::Queued | JobState::Running) if self.runs.is_empty() => {
+                Some(RunState::Running)
+            }
+            (0, JobState::Failed) => Some(RunState::Failed),
+            (0, _) => Some(RunState::Stopped),
+            (1, _) if self.runs.is_empty() => {
+                Some(self.runs().first().map_or(RunState::Waiting, |run| run.state))
+            }
+            _ if self.restarted_run() == Some(id) => Some(RunState::Waiting),
+            _ => self.run_numbered(id).map(|run| run.state),
+        }
+    }
+
+    /// Refuses a version whose tasks could not share a queue with those of the unfinished runs.
+    pub(crate) fn check_alongside(&self, spec: &JobSpec) -> Result<(), Refusal> {
+        if self
+            .runs
+            .first()
+            .is_none_or(|first| first.id == 1 && self.queue().next().is_some_and(|it| it.run == 0))
+        {
+            let text = format!(
+                "{} has a run from before the upgrade; wait until that has ended",
+                spec.name
+            );
+            return Err(Refusal::Invalid(text));
+        }
+        let (ours, theirs) = (&self.spec().template, &spec.template);
+        let differences = [
+            ("require", self.spec().require != spec.require),
+            ("memory", ours.memory != theirs.memory),
+            ("ports", ours.ports != theirs.ports),
+            ("secrets", ours.has_secrets() != theirs.has_secrets()),
+        ];
+        differences.iter().find(|(_, differs)| *differs).map_or(Ok(()), |(field, _)| {
+            Err(Refusal::Invalid(format!(
+                "{field}: runs that overlap must agree on it, and {0} has a run under way; wait for \
+                 that, or give this run a job of its own, as with name = \"{0}-${{VARIABLE}}\"",
+                spec.name.name()
+            )))
+        })
+    }
+}
+
+impl Ledger {
+    /// Looks at the job with this name, even if it has only a record.
+    fn with_job<T>(&self, name: &JobKey, look: impl FnOnce(&Job) -> T) -> Option<T> {
+        match self.job_named(name.as_str()) {
+            Some(job) => Some(look(job)),
+            None => self.recorded(name).map(|job| look(&job)),
+        }
+    }
+
+    fn state_of_run(&self, (job, run): &(JobKey, u32)) -> Option<RunState> {
+        let is_to_come = (*run == 1).then_some(RunState::Waiting);
+        self.with_job(job, |job| job.state_of_run(*run)).unwrap_or(is_to_come)
+    }
+
+    /// Why a run that awaits `run` can never start, if that is so.
+    fn dead_end(&self, run: &(JobKey, u32)) -> Option<String> {
+        let fate = match self.state_of_run(run) {
+            Some(RunState::Waiting | RunState::Running | RunState::Succeeded) => return None,
+            Some(RunState::Failed) => "failed",
+            Some(RunState::Stopped) => "was stopped",
+            Some(RunState::Skipped) => "was skipped",
+            None => "is not known",
+        };
+        Some(format!("run {} of {} {fate}", run.1, run.0))
+    }
+
+    fn runs_to_follow(&self, spec: &JobSpec, terms: &RunTerms) -> Box<[(JobKey, u32)]> {
+        let latest = |job: &JobKey| self.with_job(job, Job::run_to_follow).unwrap_or(1);
+        let run = |job: &JobKey| terms.after.get(job).copied().unwrap_or_else(|| latest(job));
+        spec.predecessors().map(|job| (job.clone(), run(&job))).collect()
+    }
+
+    /// Whether the job's last run was skipped, and another would not be, since the jobs before it have run again.
+    pub fn deserves_another_run(&self, job: &Job) -> bool {
+        job.state() == JobState::Failed
+            && job.runs.last().is_some_and(|run| run.state == RunState::Skipped)
+            && self
+                .runs_to_follow(job.spec(), &RunTerms::default())
+                .iter()
+                .all(|it| self.dead_end(it).is_none())
+    }
+
+    /// What `run` waits for, in words.
+    pub fn explain_wait(&self, run: &BatchRun) -> Option<String> {
+        let describe = |(job, run): &(JobKey, u32)| match self
+            .with_job(job, |it| it.spec().shape.is_batch())
+        {
+            Some(true) => format!("run {run} of {job}"),
+            Some(false) => format!("{job}, which is a service and never finishes"),
+            None => format!("{job}, which has not been submitted"),
+        };
+        let awaited = Vec::from_iter(run.awaits.iter().map(describe)).join(" and for ");
+        (run.state == RunState::Waiting).then(|| format!("waits for {awaited}"))
+    }
+
+    /// Refuses an `after` that names a service, or leads back to the job itself.
+    pub(crate) fn check_order(&self, spec: &JobSpec) -> Result<(), Refusal> {
+        let refuse = |text| Err(Refusal::Invalid(format!("after: {text}")));
+        let mut named = spec.predecessors().filter_map(|job| self.job_named(job.as_str()));
+        if let Some(service) = named.find(|job| !job.spec().shape.is_batch() && !job.stopped) {
+            return refuse(format!("{} is a service, so it never finishes", service.name()));
+        }
+        match spec
+            .cycle(|name| self.job_named(name.as_str()).filter(|it| !it.stopped).map(Job::spec))
+        {
+            Some(cycle) => refuse(cycle),
+            None => Ok(()),
+        }
+    }
+
+    /// Adds a run of the job's present version, and queues its tasks unless it has to wait.
+    pub(crate) fn open_run(&mut self, id: JobId, terms: &RunTerms) {
+        let job = &self.jobs[&id];
+        let Some(run) = job.next_run() else { return };
+        let run = BatchRun { awaits: self.runs_to_follow(job.spec(), terms), ..run };
+        let dropped = job.runs.iter().find(|it| job.runs.len() >= MAX_RUNS && !it.is_open());
+        let kept = job.runs.iter().filter(|it| dropped.is_none_or(|dropped| dropped.id != it.id));
+        let runs = kept.cloned().chain([run]).collect();
+        self.job_mut(id).runs = runs;
+        self.review_waits(id);
+    }
+
+    pub(crate) fn check_open_runs(&self, job: &Job) -> Result<(), Refusal> {
+        if job.revisions_to_run().count() < MAX_OPEN_RUNS {
+            return Ok(());
+        }
+        let name = job.name();
+        Err(Refusal::Limit(format!(
+            "{name} has its limit of {MAX_OPEN_RUNS} unfinished runs; try again later"
+        )))
+    }
+
+    fn run_mut(&mut self, job: JobId, run: u32) -> Option<&mut BatchRun> {
+        Arc::make_mut(&mut self.job_mut(job).runs).iter_mut().rfind(|it| it.id == run)
+    }
+
+    /// Counts a task that has succeeded, or has failed with no retry left.
+    pub(crate) fn count_in_run(&mut self, task: &Task, state: TaskState, reason: Option<&str>) {
+        let Some(run) = self.run_mut(task.job, task.run) else { return };
+        match state {
+            TaskState::Succeeded => run.succeeded += 1,
+            _ => run.failed += 1,
+        }
+        if let Some(reason) = reason.filter(|_| run.reason.is_none()) {
+            run.reason = Some(format!("task {}: {}", task.index, bounded(reason)).into());
+        }
+        if run.succeeded + run.failed == run.tasks {
+            run.state = if run.failed == 0 { RunState::Succeeded } else { RunState::Failed };
+            self.ended_runs.insert(task.job);
+        }
+    }
+
+    /// Ends the job's unfinished runs, whose tasks the caller stops.
+    pub(crate) fn stop_runs(&mut self, id: JobId, reason: impl Fn(&BatchRun) -> String) {
+        self.job_mut(id).unshrink();
+        for run in self.jobs[&id].runs.clone().iter().filter(|run| run.is_open()) {
+            self.close(id, run.id, RunState::Stopped, &reason(run));
+        }
+        // Others may wait for a run that was to start again.
+        self.ended_runs.insert(id);
+    }
+
+    /// Has a scheduled job start the run again that a new version has just stopped. The scheduled jobs
+    /// that waited for it go on waiting, since nobody would start them again if they were skipped.
+    pub(crate) fn cut_run_short(&mut self, id: JobId) {
+        let job = self.job_mut(id);
+        job.run_cut_short = true;
+        let (name, Some(next)) = (job.name().clone(), job.restarted_run()) else { return };
+        for (follower, run) in Vec::from_iter(self.followers_of(&name)) {
+            let job = &self.jobs[&follower];
+            if let Some(waiting) = job.run_numbered(run).filter(|_| job.schedule().is_some()) {
+                let mut awaits = waiting.awaits.clone();
+                let cut = awaits.iter_mut().filter(|it| it.0 == name && it.1 == next - 1);
+                cut.for_each(|it| it.1 = next);
+                self.set_awaited(follower, run, awaits);
+            }
+        }
+    }
+
+    /// The runs that wait for some run of this job, each with its own job.
+    fn followers_of(&self, name: &JobKey) -> impl Iterator<Item = (JobId, u32)> {
+        let followers = self.followers.range((name.clone(), JobId(0), 0)..);
+        followers.take_while(move |it| it.0 == *name).map(|it| (it.1, it.2))
+    }
+
+    fn close(&mut self, id: JobId, run: u32, state: RunState, reason: &str) {
+        self.set_awaited(id, run, Box::default());
+        if let Some(run) = self.run_mut(id, run) {
+            (run.state, run.reason) = (state, Some(reason.into()));
+        }
+        self.ended_runs.insert(id);
+    }
+
+    /// Also keeps the index of followers in step.
+    fn set_awaited(&mut self, id: JobId, run: u32, awaits: Box<[(JobKey, u32)]>) {
+        let Some(listed) = self.run_mut(id, run) else { return };
+        for (job, _) in std::mem::replace(&mut listed.awaits, awaits.clone()) {
+            self.followers.remove(&(job, id, run));
+        }
+        self.followers.extend(awaits.into_iter().map(|(job, _)| (job, id, run)));
+    }
+
+    /// Starts or skips each of the job's waiting runs whose turn is decided.
+    fn review_waits(&mut self, id: JobId) {
+        let job = self.jobs[&id].clone();
+        for run in job.runs.iter().filter(|run| run.state == RunState::Waiting) {
+            let is_pending = |it: &&_| self.state_of_run(it) != Some(RunState::Succeeded);
+            let awaits: Box<[_]> = run.awaits.iter().filter(is_pending).cloned().collect();
+            // A run that waits for nothing was checked with its request.
+            let is_released = awaits.is_empty() && !run.awaits.is_empty();
+            let no_room =
+                is_released.then(|| self.check_room_for_run(&job, run.tasks).err()).flatten();
+            let dead_end = awaits.iter().find_map(|it| self.dead_end(it));
+            if let Some(reason) = dead_end.or(no_room.map(|refusal| refusal.to_string())) {
+                self.close(id, run.id, RunState::Skipped, &reason);
+                Arc::make_mut(&mut self.job_mut(id).run).skipped = true;
+                let told = format!("run {}, since {reason}", run.id);
+                self.record(Event::new(EventKind::RunSkipped).job(job.name()).because(&*told));
+            } else if awaits.is_empty() {
+                self.set_awaited(id, run.id, awaits);
+                self.run_mut(id, run.id).into_iter().for_each(|it| it.state = RunState::Running);
+                self.enqueue(id, Queued { run: run.id, ..Queued::at(0) }, run.tasks);
+            } else {
+                self.set_awaited(id, run.id, awaits);
+            }
+        }
+    }
+
+    /// Tells the runs that wait of those that a command has ended. A loop, since a pipeline may be long.
+    pub(crate) fn pass_on_ends(&mut self) {
+        while let Some(ended) = self.ended_runs.pop_first() {
+            let Some(name) = self.job(ended).map(|job| job.name().clone()) else { continue };
+            for follower in BTreeSet::from_iter(self.followers_of(&name).map(|it| it.0)) {
+                self.review_waits(follower);
+                self.index_job(follower);
+            }
+        }
+    }
+}

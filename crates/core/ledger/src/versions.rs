@@ -1,0 +1,133 @@
+//! The versions that a job has had, and those to which it can return.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{JobSpec, Shape, UnixMillis};
+
+use crate::{Cause, FailedVersion, Job, Release, Rollout};
+
+/// How many programs' good versions are kept.
+const KEPT: usize = 10;
+/// How many versions its history lists, besides those.
+const LISTED: usize = 20;
+
+/// How one version came, and how it fared.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VersionNote {
+    /// The version.
+    pub version: u32,
+    /// When it was accepted.
+    pub time: UnixMillis,
+    /// The token that asked for it. An automatic rollback has none.
+    pub by: Option<Arc<str>>,
+    /// Why it was made.
+    pub cause: Cause,
+    /// The version to which a rollback returned.
+    pub restores: Option<u32>,
+    /// What differs from the version before.
+    pub changes: Arc<str>,
+    /// How far it came.
+    pub rollout: Rollout,
+    /// Why it failed, if it did.
+    pub failure: Option<Arc<str>>,
+    /// Whether it was a canary, and was promoted.
+    pub promoted: bool,
+}
+
+impl Release {
+    /// Whether `spec` is the same but for a service's number of replicas, as after a scale or a restart.
+    pub fn is_same_program(&self, spec: &JobSpec) -> bool {
+        let are_services = [&self.spec.shape, &spec.shape].map(Shape::is_batch) == [false; 2];
+        let shape = if are_services { &self.spec.shape } else { &spec.shape };
+        *self.spec == JobSpec { shape: shape.clone(), ..spec.clone() }
+    }
+}
+
+impl Job {
+    /// The last good version before the present one, which is put back if that fails. It may be of
+    /// the same program.
+    pub fn stable(&self) -> Option<&Release> {
+        self.good.last()
+    }
+
+    /// Whether `task` runs that version.
+    pub fn is_stable(&self, task: &crate::Task) -> bool {
+        self.stable().is_some_and(|good| good.revision == task.revision)
+    }
+
+    /// Whether `task` is left over from a version that failed, was rolled back or gave way to a canary.
+    pub fn has_given_up(&self, task: &crate::Task) -> bool {
+        let mut since = self.notes.iter().filter(|it| it.version >= task.revision);
+        task.revision != self.current.revision
+            && !self.is_stable(task)
+            && (self.canary.is_some()
+                || since.any(|it| it.failure.is_some() || it.cause == Cause::Rollback))
+    }
+
+    /// The last good version of another program than the present one, to which a client rolls back.
+    pub fn previous_program(&self) -> Option<&Release> {
+        self.good.iter().rfind(|it| !it.is_same_program(self.spec()))
+    }
+
+    /// The version that failed and the good one that was put back, if that is the job's newest change.
+    pub fn undone_failure(&self) -> Option<(&FailedVersion, &Release)> {
+        let Release { version, revision, spec, .. } = &self.current;
+        let failed = self.failed_version.as_deref().filter(|it| it.version + 1 == *version);
+        let restored = self.notes.last().and_then(|note| note.restores);
+        let is_back = |it: &Release| it.spec == *spec || restored == Some(it.version);
+        failed.zip(self.stable().filter(|it| is_back(it) && it.revision == *revision))
+    }
+
+    /// The latest version whose program `task` runs.
+    pub fn version_of(&self, task: &crate::Task) -> u32 {
+        let mut known = self.good.iter().chain([&self.current]);
+        known.rfind(|it| it.revision == task.revision).map_or(task.revision, |it| it.version)
+    }
+
+    /// The good version of the program of `spec`.
+    pub fn good_version_of(&self, spec: &JobSpec) -> Option<&Release> {
+        self.good.iter().find(|it| it.is_same_program(spec))
+    }
+
+    pub(crate) fn add_note(&mut self, note: VersionNote) {
+        // Most jobs are short batch jobs of one version, and a million of them are kept.
+        if note.version == 1 && self.spec().shape.is_batch() {
+            return;
+        }
+        let is_kept = |old: &&VersionNote| {
+            ((note.version - old.version) as usize) < LISTED
+                || self.good.iter().any(|it| it.version == old.version)
+        };
+        self.notes = self.notes.iter().filter(is_kept).chain([&note]).cloned().collect();
+    }
+
+    /// Changes the note of the present version. One that an earlier release declared has none.
+    pub(crate) fn edit_note(&mut self, edit: impl FnOnce(&mut VersionNote)) {
+        if let Some(note) = Arc::make_mut(&mut self.notes).last_mut() {
+            edit(note);
+        }
+    }
+
+    /// Makes `release` the last good version, in place of any other of its program.
+    pub(crate) fn keep_as_good(&mut self, release: Release) {
+        self.drop_program(&release.spec);
+        self.good.push(release);
+        self.good.drain(..self.good.len().saturating_sub(KEPT));
+    }
+
+    /// Notes the present version as a rollback from `left`. No later one is to return to that
+    /// program, or to any that this one passed over.
+    pub(crate) fn note_rollback(&mut self, left: &JobSpec) {
+        let target = self.good.iter().position(|it| it.is_same_program(self.spec()));
+        let target = target.and_then(|position| self.good.drain(position..).next());
+        self.drop_program(left);
+        let revision = self.current.revision;
+        self.good.extend(target.map(|it| Release { revision, ..it }));
+    }
+
+    /// No rollback is to return to the program of `spec`.
+    pub(crate) fn drop_program(&mut self, spec: &JobSpec) {
+        self.good.retain(|it| !it.is_same_program(spec));
+    }
+}

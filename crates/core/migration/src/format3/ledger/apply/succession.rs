@@ -1,0 +1,40 @@
+use crate::format3::model::{JobId, Resources, TaskState};
+
+use crate::format3::ledger::{EventKind, Intent, Ledger, Task, TaskRef};
+
+impl Ledger {
+    pub(super) fn dismiss_successors(&mut self, task: TaskRef) {
+        let Some(task) = self.task(task) else { return };
+        let heir = self.host(task.host).heir_of(task).filter(|heir| heir.index == task.index);
+        if let Some(waiting) = heir.or(self.successor_of(task)).map(Task::reference) {
+            self.finish_task(waiting, TaskState::Stopped, None);
+        }
+    }
+
+    fn successor_of(&self, task: &Task) -> Option<&Task> {
+        self.task(task.successor?).filter(|successor| successor.intent == Intent::Wait(task.id))
+    }
+    pub(super) fn release_successor(&mut self, task: &Task) {
+        if let Some(successor) = self.successor_of(task) {
+            self.start_waiting(successor.reference(), Resources::default());
+        }
+    }
+    pub(super) fn start_waiting(&mut self, task: TaskRef, kept: Resources) -> std::sync::Arc<Task> {
+        let (index, now) = (self.version.index, self.stamp.steady);
+        self.edit_task(task, |task| {
+            (task.intent, task.charge) = (Intent::Run, task.size.at_least(kept));
+            (task.assigned_index, task.assigned, task.since) = (index, now, now);
+        })
+    }
+    pub(super) fn release_kept_room(&mut self, job: JobId) {
+        let tasks = self.tasks_of(&self.jobs[&job]);
+        let keeping =
+            tasks.filter(|(task, host)| task.charge != task.size && host.can_bequeath(task));
+        for task in keeping.map(|(task, _)| task.reference()).collect::<Vec<_>>() {
+            let task = self.edit_task(task, |task| task.charge = task.size);
+            let event = self.task_event(EventKind::Resized, &task).amount(task.charge);
+            self.record(event.because("frees the room that it kept for a rollback"));
+            self.fit_budget(task.host);
+        }
+    }
+}

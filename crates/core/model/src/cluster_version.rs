@@ -1,0 +1,22 @@
+//! What each release has added to the log, so that servers of two releases can share one.
+//!
+//! The cluster commits a version once every server has it. Until then the leader keeps everything in
+//! [`ADDED`] that is of a later version out of the log, and a host gets a job only if its agent knows all
+//! that the job uses. After a release, to change a type that is in the log or the ledger:
+//!
+//! 1. Add the field or variant last (see `tailbound_codec`), and list it in [`ADDED`] under the next version.
+//! 2. If an existing command now does something else, or sets a new field of the ledger, keep its old
+//!    rule for as long as `Ledger::cluster_version` is below that version.
+//!
+//! Every server snapshots at the entry that raises the version, so an old rule is needed only by a
+//! cluster that has yet to be raised, and no release needs a frozen copy of the ledger.
+
+/// A version, the name of a type, and the name of the field or variant that came with that version.
+/// A variant's own fields go under its name. The names are serde's.
+pub type Added = (u32, &'static str, &'static str);
+
+/// Everything that has come since version 1.
+pub const ADDED: &[Added] = &[];
+
+/// The version of this program.
+pub const LATEST: u32 = 1;

@@ -1,0 +1,237 @@
+//! Takes lent room back for a team that stays short of its share, by evicting the tasks that lose least.
+//!
+//! A team never takes so much that it has more for its weight than the team it takes from, so room does
+//! not go back and forth. The one exception is its first task, which may be larger than its share.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    sync::Arc,
+    time::Duration,
+};
+
+use tailbound_ledger::{Afterwards, Change, Job, JobChange, Task};
+use tailbound_model::{JobId, Mono};
+
+use super::{
+    dispatch::least_welcome,
+    forecast::{expected, remaining},
+    line::Line,
+    overfill::best_effort,
+    room::{Need, Room},
+    round::Round,
+    shares::{Shares, TeamId},
+};
+use crate::{
+    Survey,
+    placement::{eligible_hosts, fixed_ports},
+};
+
+/// For how long a team waits for tasks to end by themselves: if it has none running, and otherwise.
+const FIRST_TASK_AFTER: Duration = Duration::from_secs(3);
+const SHARE_AFTER: Duration = Duration::from_secs(10);
+/// A task that is known to end within this many seconds is evicted only for a team's first task.
+const NEARLY_DONE: f32 = 30.0;
+/// The most hosts that are compared for one job, and looked at for all jobs in one patrol.
+const HOSTS_COMPARED: usize = 256;
+const MAX_LOOKS: usize = 4000;
+/// A patrol evicts from one in this many of the hosts compared, so that it takes only the cheapest.
+const CHEAPEST_DIVISOR: usize = 4;
+/// The most hosts on which evictions may be under way.
+const MAX_CLEARING: usize = 1024;
+/// Room is no longer held for a job after this long, whatever `stop_timeout` the evicted tasks have.
+const HELD_FOR: Duration = Duration::from_secs(60);
+/// Allows for rounding, where two teams come to have just as much.
+const ROUNDING: f32 = 1.001;
+
+/// A host on which tasks were evicted for `job`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Clearing {
+    pub job: JobId,
+    /// How many of its tasks have yet to start there. Until none has, the host takes no other's.
+    pub tasks: usize,
+    began: Mono,
+}
+
+/// Whether a team that has been short for this long may evict.
+pub(super) fn is_due(short_for: Duration, has_nothing: bool) -> bool {
+    short_for >= if has_nothing { FIRST_TASK_AFTER } else { SHARE_AFTER }
+}
+
+/// Starts tasks in the room that was taken for them. They need not wait for CPU, only for memory.
+pub(super) fn place_reclaimed(round: &mut Round, line: &mut Line) {
+    let survey = round.survey;
+    for (id, Clearing { job, tasks, began }) in round.clearings.clone() {
+        let (host, mut left) = (survey.ledger.host(id), 0);
+        if let Some(job) = survey.ledger.job(job).filter(|job| tasks > 0 && round.suits(host, job))
+        {
+            let (need, wanted) = (Need::of(job), tasks.min(round.left(job)));
+            let placed =
+                round.place(job, &need, (&[id], wanted), |room| need.memory <= room.memory);
+            if placed > 0 {
+                line.serve(job, placed, survey.now);
+            }
+            left = wanted - placed;
+        }
+        let goes_on = best_effort(&survey, host).any(|(task, _)| task.is_stopping());
+        match goes_on && survey.now.since(began) < HELD_FOR {
+            true => round.clearings.insert(id, Clearing { job, tasks: left, began }),
+            false => round.clearings.remove(&id),
+        };
+    }
+}
+
+/// One patrol's evictions.
+pub(super) struct Reclaimer<'a, 'r> {
+    round: &'r mut Round<'a>,
+    shares: &'r mut Shares,
+    /// How each team's holdings are about to change, by the evictions that are under way.
+    pending: BTreeMap<TeamId, f32>,
+    last_look: usize,
+    pub evictions: Vec<Change>,
+}
+
+/// A host, as it would be after the evictions that were chosen so far.
+struct Site<'a> {
+    room: Room<'a>,
+    tasks: Vec<Arc<Task>>,
+}
+
+/// The evictions that make room for one task.
+struct Step<'a> {
+    room: Room<'a>,
+    victims: Vec<(Arc<Task>, TeamId, f32)>,
+    /// In core-seconds.
+    lost: f32,
+}
+
+impl<'a, 'r> Reclaimer<'a, 'r> {
+    pub(super) fn new(round: &'r mut Round<'a>, shares: &'r mut Shares) -> Self {
+        let (survey, mut pending) = (round.survey, BTreeMap::new());
+        for (host, clearing) in round.clearings.iter() {
+            let leaving = best_effort(&survey, survey.ledger.host(*host));
+            let leaving =
+                leaving.filter(|(task, _)| task.is_stopping()).map(|(_, job)| (job, -1.0));
+            let coming = survey.ledger.job(clearing.job).map(|job| (job, clearing.tasks as f32));
+            for (job, tasks) in leaving.chain(coming) {
+                *pending.entry(shares.id(job.name().team())).or_default() +=
+                    tasks * shares.task_of(job);
+            }
+        }
+        Self { last_look: round.looks + MAX_LOOKS, round, shares, pending, evictions: Vec::new() }
+    }
+
+    /// Evicts for as many of the job's tasks as its `team` is owed.
+    pub(super) fn reclaim(&mut self, job: &'a Job, team: TeamId, waited: Duration) {
+        let coming = self.round.clearings.values().filter(|it| it.job == job.id).map(|it| it.tasks);
+        let wanted = self.round.left(job).min(self.shares.owed(team, job));
+        let mut wanted = wanted.saturating_sub(coming.sum());
+        if wanted == 0 || self.round.looks >= self.last_look {
+            return;
+        }
+        let mut sites = self.sites(job, waited);
+        let has_port = fixed_ports(&job.spec().template.ports).next().is_some();
+        let most_hosts = self.round.clearings.len() + HOSTS_COMPARED / CHEAPEST_DIVISOR;
+        // A step costs no less once others have been taken, so its last known cost is a lower bound.
+        let mut cheapest = BinaryHeap::from_iter((0..sites.len()).map(|site| Reverse((0, site))));
+        while wanted > 0
+            && self.round.clearings.len() < most_hosts.min(MAX_CLEARING)
+            && let Some(Reverse((known, site))) = cheapest.pop()
+        {
+            let Some(step) = self.step(&sites[site], job, team) else { continue };
+            let cost = step.lost.to_bits();
+            if cost <= known {
+                self.take(&mut sites[site], step, job, team);
+                wanted -= 1;
+            }
+            cheapest.extend((cost > known || !has_port).then_some(Reverse((cost, site))));
+        }
+    }
+
+    /// A sample of the hosts that would do for the job. It is empty if one has room as it is.
+    fn sites(&mut self, job: &'a Job, waited: Duration) -> Vec<Site<'a>> {
+        let (round, need) = (&mut *self.round, Need::of(job));
+        let (survey, least) = (round.survey, least_welcome(round, job, &need, waited));
+        let mut sites = Vec::new();
+        for host in eligible_hosts(survey.ledger, &job.spec().require, round.rng) {
+            if sites.len() == HOSTS_COMPARED || round.looks >= self.last_look {
+                break;
+            }
+            let is_taken = round.is_cleared_for_another(host.id, job);
+            if !round.suits(host, job) || is_taken || survey.fresh(host).is_none() {
+                continue;
+            }
+            let room = *round.room(host.id);
+            if room.welcome(&need) < least {
+                continue;
+            }
+            if room.takes(&need) && round.reservations.iter().all(|it| it.host != host.id) {
+                return Vec::new();
+            }
+            sites.push(Site { room, tasks: survey.ledger.eviction_order(host) });
+        }
+        sites
+    }
+
+    fn step(&mut self, site: &Site<'a>, job: &Job, team: TeamId) -> Option<Step<'a>> {
+        let (survey, need) = (self.round.survey, Need::of(job));
+        let pending = |team| self.pending.get(&team).copied().unwrap_or(0.0);
+        let is_first = self.shares.position(team, pending(team)).fill <= 0.0;
+        let taker = self.shares.position(team, pending(team) + self.shares.task_of(job));
+        let mut step = Step { room: site.room, victims: Vec::new(), lost: 0.0 };
+        for task in &site.tasks {
+            if step.room.takes(&need) {
+                break;
+            }
+            let owner = survey.ledger.job(task.job)?;
+            let (giver, size) = (self.shares.id(owner.name().team()), self.shares.task_of(owner));
+            let given = step.victims.iter().filter(|it| it.1 == giver).map(|it| it.2).sum::<f32>();
+            let [before, after] = [given, given + size]
+                .map(|lost| self.shares.position(giver, pending(giver) - lost));
+            let is_fair = before.fill + after.fill >= 2.0
+                && after.fill * ROUNDING >= taker.fill
+                && after.fill * after.handicap * ROUNDING >= taker.fill * taker.handicap;
+            let is_owed_a_start = is_first
+                && taker.handicap <= 1.0
+                && before.fill > ROUNDING
+                && after.fill * ROUNDING > before.fill - after.fill;
+            let is_spared = !is_first && is_nearly_done(&survey, task, owner);
+            if giver != team && (is_fair || is_owed_a_start) && !is_spared {
+                step.room.release(&Need::of(owner));
+                step.lost += size * survey.since(task.assigned).as_secs_f32();
+                step.victims.push((task.clone(), giver, size));
+            }
+        }
+        // Room that is free but reserved for a large task gives way only to a team's first.
+        let is_freed =
+            !step.victims.is_empty() || self.round.clearings.contains_key(&site.room.host.id);
+        (step.room.takes(&need) && (is_freed || is_first)).then_some(step)
+    }
+
+    fn take(&mut self, site: &mut Site<'a>, step: Step<'a>, job: &Job, team: TeamId) {
+        let survey = self.round.survey;
+        site.room = step.room;
+        site.room.charge(&Need::of(job));
+        for (task, giver, size) in step.victims {
+            let pending = self.pending.entry(giver).or_default();
+            let reason = format!(
+                "its team held {:.0}% of its share of the leftover room, while {} waited; it loses {} s of work",
+                self.shares.position(giver, *pending).fill * 100.0,
+                survey.job_name(job.id),
+                survey.since(task.assigned).as_secs()
+            );
+            *pending -= size;
+            site.tasks.retain(|it| it.id != task.id);
+            let (task, afterwards) = (task.reference(), Afterwards::Requeue(None));
+            self.evictions.push(Change::Job(JobChange::StopTask { task, afterwards, reason }));
+        }
+        *self.pending.entry(team).or_default() += self.shares.task_of(job);
+        let host = site.room.host.id;
+        let tasks = self.round.clearings.get(&host).map_or(0, |it| it.tasks) + 1;
+        self.round.clearings.insert(host, Clearing { job: job.id, tasks, began: survey.now });
+    }
+}
+
+fn is_nearly_done(survey: &Survey, task: &Task, job: &Job) -> bool {
+    expected(job).seconds.is_some() && remaining(job, survey.since(task.assigned)) <= NEARLY_DONE
+}

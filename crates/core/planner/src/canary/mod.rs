@@ -1,0 +1,280 @@
+//! Judges a version's canaries against the old replicas, and promotes them.
+//!
+//! Only seconds in which both versions served requests are evidence, so silence promotes nothing.
+
+mod compare;
+
+use std::time::Duration;
+
+use compare::{Case, case, describe, is_far_slower, requests_needed};
+use tailbound_ledger::{
+    CanaryEvidence, Change, Comparison, Job, JobChange, Refusal, Rollout, Served, Transaction,
+};
+use tailbound_model::{JobSpec, Quantile, counted, grouped};
+use tailbound_wire::Doubt;
+
+use crate::{
+    Planner, Survey,
+    measured::Replica,
+    placement::{Urgency, staff_version},
+};
+
+/// The recent comparison begins again after this many seconds.
+const RECENT_SECONDS: u32 = 60;
+/// With no second to compare for this long, a canary is said to lack traffic.
+const QUIET: Duration = Duration::from_secs(10);
+/// Hosts let best-effort work lengthen a tail, so this many more cores of it excuse a longer one.
+const MORE_BATCH_CORES: f64 = 0.1;
+
+/// How a version's canaries stand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CanaryState {
+    /// They are starting, or evidence is being gathered.
+    Measuring,
+    /// No evidence is coming.
+    Unjudged,
+    /// They have done as well as the old replicas, for their `hold` if they have one.
+    Good,
+    /// They have done worse.
+    Worse,
+}
+
+/// That, and why.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CanaryVerdict {
+    /// How they stand.
+    pub state: CanaryState,
+    /// The evidence, or what is lacking, as a clause.
+    pub reason: String,
+}
+
+/// The replicas of a job in its canary stage.
+struct Sides<'a> {
+    evidence: &'a CanaryEvidence,
+    wanted: usize,
+    new: Vec<Replica<'a>>,
+    old: Vec<Replica<'a>>,
+}
+
+/// The highest quantile that the job is promised.
+fn quantile_of(job: &Job) -> Option<Quantile> {
+    job.spec().template.promise.as_ref()?.targets.iter().map(|it| it.quantile).max()
+}
+
+/// How many times tighter the canaries' targets are than the old replicas', at least 1. Each tail is a
+/// share of its own target, and those of different quantiles cannot be compared.
+fn tightening(job: &Job) -> Option<f64> {
+    let old = &job.baseline()?.spec.template.promise.as_ref()?.targets;
+    job.spec().template.promise.as_ref()?.targets.iter().try_fold(1.0, |most, new| {
+        let old = old.iter().find(|it| it.quantile == new.quantile)?;
+        Some(old.latency.div_duration_f64(new.latency).max(most))
+    })
+}
+
+/// The latest window of each of `replicas` that is warm and heard.
+fn served(replicas: &[Replica]) -> Served {
+    let mut all = Served::default();
+    for (work, tail) in replicas.iter().filter_map(|it| it.measured?.0.work.zip(it.tail())) {
+        let (requests, failed) = (work.requests.into(), work.failed.into());
+        let (missed, tails) =
+            (work.missed.max(work.failed).into(), f64::from(tail) * requests as f64);
+        all += Served { requests, failed, missed, tails };
+    }
+    all
+}
+
+impl<'a> Survey<'a> {
+    fn sides(&self, job: &'a Job) -> Option<Sides<'a>> {
+        let stage = job.canary.as_deref().filter(|_| job.rollout == Rollout::Rolling)?;
+        let ready = self.replicas(job).into_iter().filter(Replica::is_ready);
+        let (new, mut old): (Vec<_>, Vec<_>) =
+            ready.partition(|it| it.task.revision == job.current.revision);
+        old.retain(|it| job.baseline().is_some_and(|old| old.revision == it.task.revision));
+        Some(Sides { evidence: &stage.evidence, wanted: stage.replicas as usize, new, old })
+    }
+
+    /// Why the figures of one of the canaries may be better than the truth.
+    fn blind_spot(&self, job: &Job, sides: &Sides) -> Option<String> {
+        sides.new.iter().find_map(|replica @ Replica { task, host, .. }| {
+            let is_excused = |it: &Doubt| {
+                *it == Doubt::HandlerOnly || it.is_unexplained() && job.spec().allow_unverified
+            };
+            let doubt = replica.doubt().filter(|it| !is_excused(it));
+            let doubt = doubt.map(|doubt| format!("is in doubt, since {}", doubt.cause()));
+            let silence = self.silence(host).map(|it| format!("is on {}, which {it}", host.name()));
+            let crashes =
+                |it: &Replica| it.task.restarts.saturating_sub(self.ledger.track(it.task).excused);
+            let exits = (crashes(replica) > 0
+                && sides.old.iter().all(|it| crashes(it) < crashes(replica)))
+            .then(|| {
+                format!(
+                    "has had {}, more than any old replica",
+                    counted(crashes(replica), "restart")
+                )
+            });
+            Some(format!("task {} {}", task.id, silence.or(doubt).or(exits)?))
+        })
+    }
+
+    /// The canaries' evidence with the latest second added, if that is new and both versions served in it.
+    pub(crate) fn more_canary_evidence(&self, job: &'a Job) -> Option<CanaryEvidence> {
+        let (sides, quantile) = (self.sides(job)?, quantile_of(job)?);
+        let first = sides.new.iter().find(|it| it.measured.is_some())?;
+        let view = self.view(first.host)?;
+        // A digest's number is the same for the next leader, unlike its date. Hollow hosts give none.
+        let last = match view.digest.number {
+            0 => view.not_before.0,
+            number => number.into(),
+        };
+        let (new, old, mut evidence) = (served(&sides.new), served(&sides.old), *sides.evidence);
+        if last == evidence.last || new.requests == 0 || old.requests == 0 {
+            return None;
+        }
+        let batch = |replicas: &[Replica]| {
+            let each = replicas.iter().filter_map(|it| self.digest(it.host));
+            each.map(|it| it.best_effort_cpu.cores()).sum::<f64>() / replicas.len() as f64
+        };
+        let old_tails = tightening(job).map(|it| Served { tails: old.tails * it, ..old });
+        let is_slower = old_tails.is_some_and(|old| is_far_slower(&new, &old))
+            && batch(&sides.new) < batch(&sides.old) + MORE_BATCH_CORES;
+        let share = |it: &Served| it.missed as f64 / it.requests as f64;
+        let worse_seconds = (share(&new) > share(&old)).into();
+        let second =
+            Comparison { seconds: 1, worse_seconds, slower_seconds: is_slower.into(), new, old };
+        if evidence.recent.seconds >= RECENT_SECONDS {
+            evidence.recent = Comparison::default();
+        }
+        evidence.total += second;
+        evidence.recent += second;
+        // To do as badly as replicas whose dependency is down shows nothing.
+        let is_good = sides.new.len() >= sides.wanted
+            && new.missed < quantile.convincing(new.requests).min(new.requests)
+            && self.blind_spot(job, &sides).is_none();
+        evidence.held_seconds += u32::from(is_good);
+        Some(CanaryEvidence { last, at: self.ledger.stamp().steady, ..evidence })
+    }
+
+    /// How the job's canaries stand, if it is in its canary stage.
+    pub fn canary_verdict(&self, job: &'a Job) -> Option<CanaryVerdict> {
+        let (state, reason) = self.judge_canaries(job, &self.sides(job)?);
+        Some(CanaryVerdict { state, reason })
+    }
+
+    fn judge_canaries(&self, job: &Job, sides: &Sides) -> (CanaryState, String) {
+        let unjudged =
+            |cause: &str| (CanaryState::Unjudged, format!("the canary cannot be judged: {cause}"));
+        let measuring =
+            |progress: String| (CanaryState::Measuring, format!("the canary {progress}"));
+        let CanaryEvidence { total, recent, held_seconds, at, .. } = sides.evidence;
+        let old_version = job.baseline().map_or(0, |it| it.version);
+        let Some(quantile) = quantile_of(job) else {
+            return unjudged("the job has no promise, so its requests are not measured");
+        };
+        let (case, seen) = std::cmp::max_by_key(
+            (case(recent, quantile), recent),
+            (case(total, quantile), total),
+            |it| it.0,
+        );
+        if case == Case::Shown {
+            return (
+                CanaryState::Worse,
+                format!("the canary did worse: {}", describe(seen, old_version)),
+            );
+        }
+        if sides.new.len() < sides.wanted {
+            return measuring(format!(
+                "has {} of {} ready",
+                sides.new.len(),
+                counted(sides.wanted, "replica")
+            ));
+        }
+        if let Some(cause) = self.blind_spot(job, sides) {
+            return unjudged(&cause);
+        }
+        if sides.old.is_empty() {
+            return unjudged("no old replica is ready, so there is nothing to compare it with");
+        }
+        let is_warm = |it: &Replica| self.since(it.task.since) > job.spec().template.warmup + QUIET;
+        if self.since(*at) > QUIET && sides.new.iter().all(is_warm) {
+            return unjudged(match served(&sides.new).requests {
+                0 => "it gets no requests",
+                _ => "no requests to the old replicas are measured",
+            });
+        }
+        let hold = job.spec().canary.and_then(|it| it.hold).map_or(1, |hold| hold.as_secs());
+        let needed = requests_needed(quantile);
+        if case == Case::Suspected {
+            measuring(
+                "is behind so far, which may be chance or warm-up; more requests will tell".into(),
+            )
+        } else if sides.new.iter().any(Replica::is_breaching) {
+            unjudged("both versions break the promise")
+        } else if total.new.requests.min(total.old.requests) < needed {
+            measuring(format!(
+                "and the old replicas have yet to serve {} requests each",
+                grouped(needed)
+            ))
+        } else if u64::from(*held_seconds) < hold {
+            measuring(format!(
+                "does as well as version {old_version} so far, and is held for {} s",
+                grouped(hold)
+            ))
+        } else {
+            (CanaryState::Good, format!("the canary did well: {}", describe(total, old_version)))
+        }
+    }
+}
+
+/// Refuses a canary that would be placed by other rules than the replicas beside it.
+pub(crate) fn check_possible(job: &Job, spec: &JobSpec) -> Result<(), Refusal> {
+    let stable = job.stable().filter(|_| job.rollout != Rollout::Complete);
+    let change = stable.into_iter().chain([&job.current]).find_map(|it| it.bars_canary_of(spec));
+    match change.filter(|_| spec.canary.is_some() && !job.spec().shape.is_batch()) {
+        Some(change) => Err(Refusal::Invalid(format!(
+            "canary: a change {change} cannot be tried on a canary; remove `canary` for this deploy"
+        ))),
+        None => Ok(()),
+    }
+}
+
+impl Planner {
+    /// A repeat changes nothing, and a canary that was rolled back is never taken for promoted.
+    pub(crate) fn promote_on_request(
+        &mut self,
+        survey: &Survey,
+        job: &Job,
+    ) -> Result<Vec<Change>, Refusal> {
+        if let Some(CanaryVerdict { reason, .. }) = survey.canary_verdict(job) {
+            return self.promote(survey, job, format!("on request; {reason}"));
+        }
+        let failed = job.failed_version.as_deref().filter(|_| job.rollout == Rollout::Failed);
+        let failed = failed.or(job.undone_failure().map(|(failed, _)| failed));
+        if failed.is_none() && job.notes.last().is_some_and(|note| note.promoted) {
+            return Ok(vec![Change::Job(JobChange::Confirm(job.id))]);
+        }
+        let cause = failed
+            .map_or("a deploy has one if its file has `canary` and a new program".into(), |it| {
+                format!("version {} failed: {}", it.version, it.reason)
+            });
+        Err(Refusal::Invalid(format!("{} has no canary to promote; {cause}", job.name())))
+    }
+
+    /// Ends the canary stage, and reserves the rest of the rollout.
+    pub(crate) fn promote(
+        &mut self,
+        survey: &Survey,
+        job: &Job,
+        reason: String,
+    ) -> Result<Vec<Change>, Refusal> {
+        let promote =
+            Change::Job(JobChange::Promote { job: job.id, version: job.current.version, reason });
+        let mut transaction = Transaction::new(survey.ledger);
+        let promoted = transaction.push(promote.clone()).ok().and(transaction.ledger().job(job.id));
+        let Some(job) = promoted.filter(|job| job.class().is_committed()).cloned() else {
+            return Ok(vec![promote]);
+        };
+        staff_version(survey, &mut self.rng, &mut transaction, &job, Urgency::Owed)
+            .map_err(|no_room| Refusal::NoRoom(Box::new(no_room)))?;
+        Ok(transaction.finish(None).changes)
+    }
+}

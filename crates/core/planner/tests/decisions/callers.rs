@@ -1,0 +1,186 @@
+//! What routers' reports say of replicas, hosts and services.
+
+use std::ops::Range;
+
+use tailbound_model::{PromiseState, TaskId};
+use tailbound_planner::{Request, Silences};
+use tailbound_wire::{Absence, CallCounts, CallReport, CallStats, Caller, CallerId, Reach};
+
+use crate::world::{HEALTHY, World};
+
+const WEB: &str = "web web; promise = 'p99 under 25 ms at 300 rps'; replicas = 3";
+
+/// One second in which each of `callers` sent 100 requests, which all fared as `reach` says.
+fn stats(callers: Range<u32>, reach: Reach) -> CallStats {
+    let all_if = |it| if reach == it { 100 } else { 0 };
+    let (failed, late) = (all_if(Reach::Failing), vec![all_if(Reach::Late)]);
+    let (counts, mut stats) = (CallCounts { requests: 100, failed, late }, CallStats::default());
+    for id in callers.map(CallerId) {
+        stats.merge(&Caller { id, reach, counts: counts.clone() }.into());
+    }
+    stats
+}
+
+impl World {
+    /// Each of `callers` reports on one replica.
+    pub fn call_replica(&mut self, task: TaskId, callers: Range<u32>, reach: Reach) {
+        let replicas = [(task, stats(callers, reach))].into();
+        self.fleet.observe_calls(&CallReport { replicas, ..CallReport::default() }, self.now);
+    }
+
+    /// Each of `callers` reports on a whole service.
+    pub fn call_service(&mut self, job: &str, callers: Range<u32>, reach: Reach) {
+        let services = [(self.job(job).id, stats(callers, reach))].into();
+        self.fleet.observe_calls(&CallReport { services, ..CallReport::default() }, self.now);
+    }
+}
+
+fn serving() -> World {
+    let mut world = World::new(3, 8.0);
+    world.programs.insert("web", HEALTHY);
+    world.accept(WEB);
+    world.run(60);
+    world
+}
+
+#[test]
+fn a_replica_is_unreachable_once_several_callers_fail_and_not_for_one() {
+    let mut world = serving();
+    let task = world.tasks("web").remove(0);
+    assert_eq!(world.survey().callers_of_task(&task), None);
+    for _ in 0..3 {
+        world.call_replica(task.id, 0..1, Reach::Failing);
+        world.call_replica(task.id, 1..200, Reach::Reached);
+        world.run(1);
+    }
+    let seen = world.survey().callers_of_task(&task).unwrap();
+    assert!(seen.is_reached() && !seen.is_unreachable() && seen.failing_for == 1, "{seen:?}");
+
+    world.call_replica(task.id, 100..102, Reach::Failing);
+    assert!(world.survey().callers_of_task(&task).unwrap().is_unreachable());
+    let (_, host) = world.ledger.tasks_of(world.job("web")).find(|it| it.0.id == task.id).unwrap();
+    assert!(world.survey().callers_of_host(host).unwrap().is_unreachable());
+
+    world.run(4);
+    assert_eq!(world.survey().callers_of_task(&task), None);
+}
+
+#[test]
+fn a_services_rate_and_late_share_count_every_caller() {
+    let mut world = serving();
+    for _ in 0..5 {
+        world.run(1);
+        world.call_service("web", 0..20, Reach::Late);
+        world.call_service("web", 20..200, Reach::Reached);
+    }
+    let seen = world.survey().callers_of_job(world.job("web")).unwrap();
+    assert_eq!((seen.rate, seen.missed_share()), (20_000.0, 0.1));
+}
+
+/// For `seconds`, the first `suffering` of four callers find it late.
+fn state_after(world: &mut World, seconds: u32, suffering: u32) -> PromiseState {
+    for _ in 0..seconds {
+        world.run(1);
+        world.call_service("web", 0..suffering, Reach::Late);
+        world.call_service("web", suffering..4, Reach::Reached);
+    }
+    world.survey().assess(world.job("web")).state.unwrap()
+}
+
+#[test]
+fn a_promise_holds_only_while_its_callers_agree_but_one_caller_cannot_break_it() {
+    let world = &mut serving();
+    assert_eq!(state_after(world, 12, 0), PromiseState::Holding);
+    assert_eq!(state_after(world, 12, 1), PromiseState::Holding);
+    assert_eq!(state_after(world, 1, 2), PromiseState::AtRisk);
+    assert_eq!(state_after(world, 3, 2), PromiseState::Broken);
+    let reason = world.survey().assess(world.job("web")).reason;
+    assert!(reason.contains("of its callers' requests were late"), "{reason}");
+    assert_eq!(state_after(world, 5, 0), PromiseState::AtRisk);
+    assert_eq!(state_after(world, 7, 0), PromiseState::Holding);
+}
+
+#[test]
+fn a_sole_caller_is_believed() {
+    let mut world = serving();
+    for _ in 0..4 {
+        world.run(1);
+        world.call_service("web", 0..1, Reach::Failing);
+    }
+    assert_eq!(world.survey().assess(world.job("web")).state, Some(PromiseState::Broken));
+}
+
+#[test]
+fn a_silent_hosts_endpoint_stays_while_callers_reach_it_and_goes_when_they_fail() {
+    for absence in [Absence::Own, Absence::Unclear] {
+        let mut world = serving();
+        let (task, host) = world.ledger.tasks_of(world.job("web")).next().unwrap();
+        let (task, host, mut silences) = (task.id, host.name().clone(), Silences::default());
+        let mut is_listed = |world: &World, absence: Option<Absence>, is_late: bool| {
+            let absences = absence.map(|it| (host.clone(), it)).into_iter().collect();
+            let late = is_late.then(|| host.clone()).into_iter().collect();
+            silences = world.survey().silences(&silences, absences, late, |_| None);
+            world.survey().endpoints(world.job("web"), &silences).iter().any(|it| it.0.id == task)
+        };
+        world.call_replica(task, 0..1, Reach::Reached);
+        assert!(is_listed(&world, Some(absence), true));
+        world.run(1);
+        world.call_replica(task, 0..2, Reach::Failing);
+        assert!(is_listed(&world, None, false), "callers alone withdraw nothing");
+        assert!(!is_listed(&world, None, true));
+        world.run(5);
+        assert!(!is_listed(&world, Some(absence), true), "nobody has tried it since");
+        assert!(is_listed(&world, None, false));
+    }
+}
+
+#[test]
+fn callers_blame_a_version_only_if_several_find_it_worse_than_the_last() {
+    let mut world = serving();
+    world.accept(&format!("{WEB}; env = {{ V = '2' }}"));
+    let mut is_blamed = Vec::new();
+    world.run(3);
+    let ids = || world.tasks("web").into_iter().map(|task| task.id);
+    let (old, new) = (ids().min().unwrap(), ids().max().unwrap());
+    let calm = world.fleet.clone();
+    for (suffering, at_old) in [(4, Reach::Reached), (1, Reach::Reached), (4, Reach::Late)] {
+        world.fleet = calm.clone();
+        world.call_service("web", 0..4, Reach::Reached);
+        world.call_replica(old, 0..4, at_old);
+        world.call_replica(new, 0..suffering, Reach::Late);
+        world.call_replica(new, suffering..4, Reach::Reached);
+        is_blamed.push(world.survey().callers_blame_version(world.job("web")).is_some());
+    }
+    assert_eq!(is_blamed, [true, false, false]);
+}
+
+#[test]
+fn a_version_that_only_its_callers_find_late_is_rolled_back_unless_one_alone_says_so() {
+    for (suffering, is_undone) in [(4, true), (1, false)] {
+        let mut world = serving();
+        let old = world.tasks("web")[0].revision;
+        world.accept(&format!("{WEB}; env = {{ V = '2' }}"));
+        for _ in 0..40 {
+            let mut most = 0;
+            for task in world.tasks("web") {
+                let late = if task.revision == old { 0 } else { suffering };
+                world.call_replica(task.id, 0..late, Reach::Late);
+                world.call_replica(task.id, late..4, Reach::Reached);
+                most = late.max(most);
+            }
+            state_after(&mut world, 1, most);
+        }
+        assert_eq!(world.job("web").failed_version.is_some(), is_undone);
+    }
+}
+
+#[test]
+fn calls_to_a_stopped_job_are_held_to_no_promise() {
+    let (mut world, name) = (World::new(3, 8.0), || "web".parse().unwrap());
+    let targets = |world: &World| world.survey().callee(&name(), &Silences::default()).targets;
+    world.accept(WEB);
+    world.run(120);
+    assert_eq!(targets(&world).len(), 1);
+    world.request(Request::Stop { job: name() });
+    assert_eq!(targets(&world), []);
+}

@@ -1,0 +1,264 @@
+//! A canary is promoted only on evidence, a worse one is undone, and the old version serves meanwhile.
+
+use tailbound_ledger::{Intent, Outcome, Rollout};
+use tailbound_planner::{CanaryState, Request};
+use tailbound_wire::Doubt;
+
+use crate::{
+    turns::{drain, programs, serving},
+    world::{HEALTHY, IDLE, Program, World},
+};
+
+const WEB: &str = "promise = 'p99 under 25 ms at 300 rps'; replicas = 3";
+const HELD: &str = "canary = { hold = '30s' }";
+
+fn trying(program: Program, canary: &str) -> World {
+    let mut world = serving(5, WEB);
+    world.programs.insert("v2", program);
+    world.accept(&format!("web v2; {WEB}; {canary}"));
+    world
+}
+
+fn count(world: &World, program: &str) -> usize {
+    programs(world).iter().filter(|it| *it == program).count()
+}
+
+fn state(world: &World) -> Option<CanaryState> {
+    world.survey().canary_verdict(world.job("web")).map(|it| it.state)
+}
+
+fn accepts(world: &mut World, request: Request) -> bool {
+    matches!(world.request(request), Outcome::Accepted(_))
+}
+
+fn promote(world: &mut World) -> bool {
+    accepts(world, Request::Promote { job: "web".parse().unwrap() })
+}
+
+fn host_of(world: &World, program: &str) -> String {
+    let position = programs(world).iter().rposition(|it| it == program).unwrap();
+    world.ledger.host(world.tasks("web")[position].host).name().to_string()
+}
+
+#[test]
+fn a_good_canary_is_promoted_after_its_hold_though_the_leader_changes() {
+    let mut world = trying(HEALTHY, HELD);
+    world.run_checking(25, |world| assert_eq!((count(world, "v1"), count(world, "v2")), (3, 1)));
+    world.fleet = Default::default();
+    world.follow_and_take_over(2);
+    world.run(10);
+    assert_eq!(state(&world), None);
+    world.run_checking(30, |world| assert!(world.ready("web").len() >= 3));
+    assert_eq!(
+        (programs(&world), world.job("web").rollout),
+        (vec!["v2".into(); 3], Rollout::Complete)
+    );
+}
+
+#[test]
+fn a_canary_that_is_worse_without_a_breach_is_undone_and_no_old_replica_is_touched() {
+    for program in [Program { late: 3, ..HEALTHY }, Program { tail: 0.88, ..HEALTHY }] {
+        let mut world = trying(program, "canary = { hold = '5s' }");
+        let old = Vec::from_iter(world.tasks("web").iter().take(3).map(|it| it.id));
+        world.run_checking(40, |world| assert!(count(world, "v2") <= 1));
+        assert_eq!(Vec::from_iter(world.tasks("web").iter().map(|it| it.id)), old);
+        let notes = world.job("web").notes.clone();
+        assert!(notes[1].failure.as_ref().unwrap().contains("the canary did worse"));
+        assert_eq!((notes.len(), notes[2].restores), (3, Some(1)));
+        assert!(!promote(&mut world));
+    }
+}
+
+#[test]
+fn trouble_that_both_versions_share_neither_fails_nor_promotes_the_canary() {
+    let mut world = trying(HEALTHY, HELD);
+    world.run(10);
+    let failing = Program { failed: 50, ..HEALTHY };
+    world.programs.extend([("v1", failing), ("v2", failing)]);
+    world.run(90);
+    assert_eq!(state(&world), Some(CanaryState::Unjudged));
+    world.programs.extend([("v1", HEALTHY), ("v2", HEALTHY)]);
+    world.run(70);
+    assert_eq!(programs(&world), ["v2"; 3]);
+}
+
+#[test]
+fn a_canary_that_is_idle_or_unreadable_waits_for_a_client() {
+    for program in [IDLE, Program { doubt: Some(Doubt::Unknown), ..HEALTHY }] {
+        let mut world = trying(program, HELD);
+        world.run(150);
+        assert_eq!((state(&world), count(&world, "v1")), (Some(CanaryState::Unjudged), 3));
+        assert!(promote(&mut world) && promote(&mut world));
+        world.run(60);
+        assert_eq!(programs(&world), ["v2"; 3]);
+    }
+}
+
+#[test]
+fn a_canary_that_does_not_serve_leaves_the_promise_holding() {
+    let mut world = serving(5, WEB);
+    world.run(60);
+    let is_holding = |world: &World| {
+        let seen = world.survey().assess(world.job("web"));
+        assert_eq!(seen.state, Some(tailbound_model::PromiseState::Holding), "{}", seen.reason);
+    };
+    is_holding(&world);
+    world.programs.insert("v2", Program { heard: false, ..IDLE });
+    world.accept(&format!("web v2; {WEB}; {HELD}"));
+    world.run_checking(40, is_holding);
+    assert_eq!(state(&world), Some(CanaryState::Measuring));
+}
+
+#[test]
+fn a_silent_hosts_last_digest_does_not_fill_the_hold() {
+    let mut world = trying(HEALTHY, "canary = { hold = '10s' }");
+    world.run(7);
+    world.silent.extend((1..=5).map(|number| format!("h{number}")));
+    world.run(30);
+    assert!(world.job("web").canary.is_some());
+}
+
+#[test]
+fn old_replicas_that_are_lost_drained_or_added_during_a_canary_run_the_old_program() {
+    for class in ["promise", "class = 'reserved'; replace = 'start-first'", "cpu = 1"] {
+        let mut world = serving(6, &format!("{class}; replicas = 3"));
+        world.accept(&format!("web v2; {class}; replicas = 3; memory = '1GiB'; canary = {{}}"));
+        world.run(10);
+        let (drained, job) = (host_of(&world, "v1"), "web".parse().unwrap());
+        drain(&mut world, &drained);
+        world.run(30);
+        assert!(world.ledger.is_drained(world.host(&drained)), "{class}");
+        world.silent.insert(host_of(&world, "v1"));
+        world.run(90);
+        assert!(accepts(&mut world, Request::Scale { job, replicas: 4 }));
+        world.silent.clear();
+        world.run(40);
+        assert_eq!(count(&world, "v2"), 1, "{class}");
+        assert!(count(&world, "v1") >= 3 && world.ready("web").len() >= 4, "{class}");
+        assert!(promote(&mut world));
+        world.run(60);
+        assert_eq!(programs(&world), ["v2"; 4], "{class}");
+    }
+}
+
+#[test]
+fn a_stop_first_canary_takes_one_replicas_place_and_a_rollback_gives_it_back() {
+    let mut world = serving(3, &format!("{WEB}; volumes = ['data']"));
+    world.accept(&format!("web v2; {WEB}; volumes = ['data']; canary = {{}}"));
+    world.run(100);
+    assert_eq!(
+        (programs(&world).join(" "), state(&world)),
+        ("v1 v1 v2".into(), Some(CanaryState::Good))
+    );
+    assert!(accepts(&mut world, Request::Rollback { job: "web".parse().unwrap(), to: None }));
+    world.run(20);
+    assert_eq!(programs(&world), ["v1"; 3]);
+}
+
+#[test]
+fn a_second_canary_replaces_the_first_and_fewer_replicas_wait_for_the_promotion() {
+    let mut world = trying(HEALTHY, "canary = { replicas = 2 }");
+    world.programs.insert("v3", HEALTHY);
+    world.run(20);
+    world.accept("web v3; promise; replicas = 2; canary = {}");
+    world.run(30);
+    assert_eq!(programs(&world), ["v1", "v1", "v1", "v3"]);
+    assert!(promote(&mut world));
+    world.run(40);
+    assert_eq!(programs(&world), ["v3"; 2]);
+    assert!(accepts(&mut world, Request::Restart { job: "web".parse().unwrap() }));
+    assert_eq!(state(&world), None);
+}
+
+#[test]
+fn a_version_of_which_only_the_canary_fits_is_refused() {
+    let mut world = serving(2, "class = 'reserved'; replace = 'start-first'; replicas = 4");
+    world.refuse("web v2; class = 'reserved'; replace = 'start-first'; replicas = 4; memory = '5GiB'; canary = {}");
+}
+
+#[test]
+fn a_change_of_volumes_or_to_best_effort_is_refused_a_canary() {
+    let mut world = serving(3, "volumes = ['data']; replicas = 2");
+    for fields in ["class = 'reserved'", "volumes = ['logs']", "cpu = 1"] {
+        let outcome =
+            world.request(crate::world::submit(&format!("web v2; {fields}; canary = {{}}")));
+        assert!(
+            matches!(outcome, Outcome::Refused(it) if it.to_string().contains("remove `canary`"))
+        );
+    }
+}
+
+#[test]
+fn a_failed_canary_does_not_undo_a_scale() {
+    let (mut world, job) = (trying(HEALTHY, "canary = {}"), || "web".parse().unwrap());
+    assert!(accepts(&mut world, Request::Scale { job: job(), replicas: 5 }));
+    world.run(15);
+    world.programs.insert("v2", Program { failed: 50, ..HEALTHY });
+    world.run(40);
+    assert_eq!(programs(&world), ["v1"; 5]);
+    assert!(world.job("web").undone_failure().is_some());
+}
+
+#[test]
+fn a_tighter_target_does_not_make_an_equal_canary_slower() {
+    let mut world = serving(5, WEB);
+    let tail = |tail| Program { tail, ..HEALTHY };
+    world.programs.extend([("v1", tail(0.1)), ("v2", tail(0.5))]);
+    world.accept(&format!("web v2; {}; {HELD}", WEB.replace("25 ms", "5 ms")));
+    world.run(80);
+    assert_eq!(programs(&world), ["v2"; 3]);
+}
+
+#[test]
+fn a_restart_that_could_reach_only_the_canary_is_refused() {
+    let mut world = trying(HEALTHY, "canary = {}");
+    assert!(!accepts(&mut world, Request::Restart { job: "web".parse().unwrap() }));
+}
+
+#[test]
+fn the_old_replica_beside_a_canary_is_replaced_with_the_old_program_too() {
+    for class in ["promise", "class = 'reserved'; replace = 'start-first'", "cpu = 1"] {
+        for is_lost in [false, true] {
+            let mut world = serving(5, &format!("{class}; replicas = 1"));
+            world.accept(&format!("web v2; {class}; replicas = 1; canary = {{}}"));
+            world.run(15);
+            let host = host_of(&world, "v1");
+            if is_lost {
+                world.silent.insert(host.clone());
+            } else {
+                drain(&mut world, &host);
+            }
+            let has_no_gap = !is_lost && world.job("web").class().is_committed();
+            world.run_checking(90, |world| assert!(count(world, "v1") >= has_no_gap.into()));
+            world.silent.clear();
+            world.run(30);
+            let counts = (count(&world, "v1"), count(&world, "v2"), world.ready("web").len());
+            assert_eq!(counts, (1, 1, 2), "{class}, {is_lost}");
+            assert!(is_lost || world.ledger.is_drained(world.host(&host)), "{class}");
+            assert!(!world.job("web").is_held(0) && promote(&mut world));
+            world.run(40);
+            assert_eq!(programs(&world), ["v2"], "{class}, {is_lost}");
+        }
+    }
+}
+
+#[test]
+fn a_failed_replica_does_not_wait_for_a_version_that_follows_at_once() {
+    let both = ["; canary = {}", ""];
+    for (first, next) in both.into_iter().flat_map(|first| both.map(|next| (first, next))) {
+        let mut world = serving(5, WEB);
+        let old = Vec::from_iter(world.tasks("web").iter().map(|it| it.id));
+        world.programs.insert("v2", Program { failed: 50, ..HEALTHY });
+        world.programs.insert("v3", Program { heard: false, ..IDLE });
+        world.accept(&format!("web v2; {WEB}{first}"));
+        world.run_until(60, |world| world.job("web").undone_failure().is_some());
+        assert_eq!(world.ready("web").len(), 4, "{first:?}, {next:?}");
+        world.accept(&format!("web v3; {WEB}{next}"));
+        world.run(3);
+        let tasks = world.ledger.tasks_of(world.job("web"));
+        let ready = tasks.filter(|(task, host)| task.is_ready(host)).map(|(task, _)| task.id);
+        assert_eq!(Vec::from_iter(ready), old, "{first:?}, {next:?}");
+        let started = world.tasks("web").into_iter().filter(|task| task.intent == Intent::Run);
+        assert_eq!(started.count(), 4, "{first:?}, {next:?}");
+    }
+}

@@ -1,0 +1,145 @@
+//! Numbered runs, and `after`.
+
+use tailbound_ledger::{AccessChange, JobState, Outcome, RunTerms};
+use tailbound_model::{
+    RunState::{self, *},
+    Secret,
+};
+use tailbound_planner::Request;
+
+use crate::world::{IDLE, Program, World, submit};
+
+fn world() -> World {
+    let mut world = World::new(1, 8.0);
+    world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
+    world.programs.insert("bad", Program { exit: Some(false), ..IDLE });
+    world
+}
+
+/// As `run --set` does.
+fn run(world: &mut World, job: &str, after: &[(&str, u32)]) -> Outcome {
+    let Request::Submit { spec } = submit(job) else { panic!() };
+    let after = after.iter().map(|(job, run)| (job.parse().unwrap(), *run)).collect();
+    world.request(Request::Run { spec, terms: RunTerms { alongside: true, after } })
+}
+
+fn states(world: &World, job: &str) -> Vec<RunState> {
+    world.job(job).runs().iter().map(|run| run.state).collect()
+}
+
+#[track_caller]
+fn assert_refused(outcome: Outcome, cause: &str) {
+    assert!(
+        matches!(&outcome, Outcome::Refused(it) if it.to_string().contains(cause)),
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn a_failure_skips_what_follows_and_applying_the_mended_pipeline_resumes_it() {
+    let mut world = world();
+    let later = ["b ok; tasks = 2; after = ['a']", "c ok; tasks = 1; after = ['b']"];
+    later.iter().rev().for_each(|job| drop(world.accept(job)));
+    world.run(3);
+    assert_eq!((world.job("c").state(), states(&world, "b")), (JobState::Queued, vec![Waiting]));
+    assert_refused(
+        world.request(submit("a ok; tasks = 1; after = ['c']")),
+        "a after c after b after a",
+    );
+
+    world.accept("a bad; tasks = 1");
+    world.run(3);
+    assert_eq!((world.job("c").state(), states(&world, "c")), (JobState::Failed, vec![Skipped]));
+    assert!(world.accept(later[0]).unchanged && world.ledger.counts().succeeded == 0);
+
+    world.accept("a ok; tasks = 1");
+    later.iter().for_each(|job| assert_eq!(world.accept(job).run, Some(2)));
+    world.run(9);
+    assert_eq!((world.job("c").state(), world.ledger.counts().succeeded), (JobState::Succeeded, 4));
+
+    world.skip(24 * 3600);
+    world.accept("d ok; tasks = 1; after = ['c']");
+    assert!(world.ledger.has_only_record("c") && states(&world, "d") == [Running]);
+}
+
+#[test]
+fn runs_with_other_variables_keep_their_own_fields_and_their_own_predecessors() {
+    let mut world = world();
+    run(&mut world, "a slow; tasks = 2", &[]);
+    run(&mut world, "a bad; tasks = 1; retries = 2", &[]);
+    run(&mut world, "a ok; tasks = 3", &[]);
+    for day in 1..=3 {
+        run(&mut world, &format!("b ok; tasks = 1; after = ['a']; env.DAY = {day}"), &[("a", day)]);
+    }
+    world.run(12);
+    assert_eq!(states(&world, "a"), [Running, Failed, Succeeded]);
+    assert_eq!(states(&world, "b"), [Waiting, Skipped, Succeeded]);
+    assert_eq!(world.ledger.counts().failed, 3);
+
+    world.register(2, 8.0, 1);
+    world.request(Request::Drain { host: "h1".parse().unwrap() });
+    world.run(8);
+    let moved = world.ledger.assignment(world.host("h2")).tasks;
+    let told = moved.values().map(|task| (task.run, task.count, &*task.template.command[0]));
+    assert_eq!(Vec::from_iter(told), [(1, 2, "slow"); 2]);
+
+    assert_refused(run(&mut world, "a ok; tasks = 1; memory = '1GiB'", &[]), "memory");
+    world.request(Request::Stop { job: "a".parse().unwrap() });
+    assert_eq!((states(&world, "a")[0], states(&world, "b")[0]), (Stopped, Skipped));
+}
+
+#[test]
+fn waiting_runs_are_bounded_and_keep_their_secrets() {
+    let mut world = world();
+    let key = || "key".parse().unwrap();
+    for name in [key(), "other".parse().unwrap()] {
+        world.request(Request::Access(AccessChange::SetSecret(name, Secret::new("text"))));
+    }
+    let job = |secret| format!("b ok; tasks = 1; after = ['a']; secrets.KEY = '{secret}'");
+    run(&mut world, &job("key"), &[]);
+    (1..100).for_each(|_| drop(run(&mut world, &job("other"), &[])));
+    assert_refused(run(&mut world, &job("other"), &[]), "100 unfinished runs");
+    assert_refused(
+        world.request(Request::Access(AccessChange::RemoveSecret(key()))),
+        "uses the secret",
+    );
+}
+
+#[test]
+fn a_scheduled_run_follows_its_predecessors_run_of_the_same_time() {
+    let mut world = world();
+    world.accept("b ok; tasks = 1; schedule = '* * * * *'; after = ['a']");
+    world.accept("a ok; tasks = 1; schedule = '* * * * *'");
+    world.run_checking(200, |world| {
+        let done = states(world, "a").iter().filter(|it| **it == Succeeded).count();
+        assert!(states(world, "b").iter().skip(done).all(|it| *it == Waiting));
+    });
+    assert_eq!(states(&world, "b")[..3], [Succeeded; 3]);
+}
+
+#[test]
+fn a_scheduled_pipeline_finishes_its_run_whichever_jobs_get_new_versions_meanwhile() {
+    let job = |name, version| {
+        let (program, after) = match name {
+            'a' => ("slow", ""),
+            'b' => ("ok", "'a'"),
+            _ => ("ok", "'b'"),
+        };
+        format!(
+            "{name} {program}; tasks = 1; schedule = '@daily'; after = [{after}]; env.V = {version}"
+        )
+    };
+    for changed in ["a", "b", "c", "abc", "cba", "aa"] {
+        let mut world = world();
+        "abc".chars().for_each(|name| drop(world.accept(&job(name, 0))));
+        world.skip(24 * 3600);
+        world.run(5);
+        assert_eq!(["a", "b", "c"].map(|it| states(&world, it)[0]), [Running, Waiting, Waiting]);
+        changed.chars().zip(1..).for_each(|(name, at)| drop(world.accept(&job(name, at))));
+        world.run(5);
+        assert_eq!(world.ledger.counts().succeeded, 0, "{changed}");
+        world.programs.insert("slow", Program { exit: Some(true), ..IDLE });
+        world.run(12);
+        assert_eq!(["a", "b", "c"].map(|it| world.job(it).succeeded), [1; 3], "{changed}");
+    }
+}

@@ -1,0 +1,182 @@
+//! What a team's quota refuses, and what it never does; and what teams do not learn of each other.
+
+use tailbound_ledger::{Outcome, Refusal, Rollout, Setting, TeamChange};
+use tailbound_model::{Memory, Millicores};
+use tailbound_planner::Request;
+use tailbound_wire::{Notice, NoticeKind};
+
+use crate::world::{HEALTHY, IDLE, Program, World, submit};
+
+impl World {
+    pub fn set_team(&mut self, name: &str, settings: &[Setting]) {
+        let change = TeamChange::Set(name.parse().unwrap(), settings.to_vec());
+        assert!(matches!(self.request(Request::Team(change)), Outcome::Accepted(_)));
+    }
+
+    #[track_caller]
+    fn over_quota(&mut self, request: Request) -> String {
+        match self.request(request) {
+            Outcome::Refused(Refusal::OverQuota(text)) => text,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn cores(count: u32) -> Setting {
+    Setting::Cpu(Some(Millicores(count * 1000)))
+}
+
+fn reserved(name: &str, replicas: u32, cpu: u32) -> String {
+    format!("{name}; team = 'pay'; class = 'reserved'; replicas = {replicas}; cpu = {cpu}")
+}
+
+/// The team `pay` has three replicas of two cores, which is all that it may.
+fn at_quota() -> World {
+    let mut world = World::new(4, 8.0);
+    world.set_team("pay", &[cores(6)]);
+    world.accept(&reserved("db v1", 3, 2));
+    world.run(5);
+    world
+}
+
+#[test]
+fn a_refusal_gives_the_numbers_and_a_stop_frees_the_quota_at_once() {
+    let mut world = at_quota();
+    let text = world.over_quota(submit(&reserved("api v1", 1, 1)));
+    assert!(text.contains("needs 1 core, but its team's quota is 6 cores"), "{text}");
+    world.over_quota(Request::Scale { job: "pay/db".parse().unwrap(), replicas: 4 });
+    world.accept("api v1; class = 'reserved'; cpu = 4");
+    world.accept("scrap v1; team = 'pay'; cpu = 4");
+
+    world.request(Request::Stop { job: "pay/db".parse().unwrap() });
+    world.set_team("pay", &[Setting::Memory(Some(Memory::mib(1024)))]);
+    let text = world.over_quota(submit(&reserved("api v1", 3, 1)));
+    assert!(text.contains("needs 1.5 GiB, but its team's quota is 1 GiB"), "{text}");
+    world.accept(&reserved("api v1", 2, 3));
+}
+
+#[test]
+fn two_plans_that_each_fit_cannot_both_be_committed() {
+    let mut world = World::new(4, 8.0);
+    world.set_team("pay", &[cores(6)]);
+    for name in ["a v1", "b v1"] {
+        world.accept(&reserved(name, 1, 2));
+    }
+    let plans = ["a v1", "b v1"].map(|name| world.plan(&submit(&reserved(name, 2, 2))));
+    let [first, second] = plans.map(|plan| world.commit(plan));
+    assert!(matches!(first, Outcome::Accepted(_)), "{first:?}");
+    assert!(matches!(second, Outcome::Refused(Refusal::OverQuota(_))), "{second:?}");
+}
+
+#[test]
+fn a_team_over_a_lowered_quota_keeps_running_deploying_and_replacing() {
+    let mut world = at_quota();
+    world.set_team("pay", &[cores(1)]);
+    world.accept(&(reserved("db v2", 3, 2) + "; replace = 'start-first'"));
+    world.run_checking(30, |world| assert!(world.ready("pay/db").len() >= 3));
+    assert_eq!(world.job("pay/db").rollout, Rollout::Complete);
+
+    let lost = world.ready("pay/db").remove(0);
+    world.silent.insert(lost.clone());
+    world.run(120);
+    let ready = world.ready("pay/db");
+    assert!(ready.len() == 3 && !ready.contains(&lost), "{ready:?}");
+    world.over_quota(submit(&reserved("db v2", 4, 2)));
+}
+
+#[test]
+fn replicas_can_be_split_within_the_quota() {
+    let mut world = at_quota();
+    world.accept(&reserved("db v1", 6, 1));
+    world.run(5);
+    assert_eq!(world.ready("pay/db").len(), 6);
+}
+
+#[test]
+fn a_rollout_to_a_smaller_version_keeps_the_room_to_go_back() {
+    let mut world = at_quota();
+    world.programs.insert("bad", Program { starts: false, ..IDLE });
+    world.accept(&reserved("db bad", 1, 1));
+    world.over_quota(submit(&reserved("api v1", 1, 1)));
+    world.run(60);
+    assert_eq!((world.job("pay/db").current.version, world.ready("pay/db").len()), (3, 3));
+
+    world.accept(&reserved("db small", 1, 1));
+    world.run(600);
+    world.accept(&reserved("api v1", 1, 5));
+    world.over_quota(Request::Rollback { job: "pay/db".parse().unwrap(), to: None });
+}
+
+#[test]
+fn measured_growth_stops_at_the_quota_and_says_so() {
+    let mut world = World::new(2, 8.0);
+    world.set_team("pay", &[cores(1)]);
+    world.programs.insert("web", Program { cores: 1.76, ..HEALTHY });
+    world.accept("web web; team = 'pay'; promise; cpu = 0.4; max_replicas = 9");
+    world.run_checking(200, |world| {
+        let held: Millicores = world.tasks("pay/web").iter().map(|task| task.size.cpu).sum();
+        assert!(held <= Millicores(1000), "{held}");
+    });
+    let blocked = world.job("pay/web").blocked.clone().unwrap();
+    assert!(blocked.contains("quota is 1 core"), "{blocked}");
+    world.set_team("pay", &[Setting::Cpu(None)]);
+    world.run(60);
+    assert_eq!(world.tasks("pay/web")[0].size.cpu, Millicores(2000));
+}
+
+#[test]
+fn a_teams_queue_is_bounded_and_a_new_version_replaces_its_own_tasks() {
+    let mut world = World::new(0, 8.0);
+    world.set_team("pay", &[Setting::MaxQueued(Some(100))]);
+    world.accept("a v1; team = 'pay'; tasks = 80");
+    let text = world.over_quota(submit("b v1; team = 'pay'; tasks = 21"));
+    assert!(text.contains("80 tasks queued, and 21 more would pass its limit of 100"), "{text}");
+    world.accept("a v2; team = 'pay'; tasks = 100");
+    world.accept("b v1; tasks = 500");
+}
+
+#[test]
+fn a_team_learns_from_its_own_jobs_alone() {
+    let mut world = World::new(3, 8.0);
+    world.set_team("pay", &[]);
+    world.programs.insert("web", Program { cores: 1.76, ..HEALTHY });
+    world.accept("first web; promise; cpu = 0.4");
+    world.accept("scan web; tasks = 1");
+    world.run(120);
+    for (team, learns) in [("default", true), ("pay", false)] {
+        let [service, batch] = ["a web; promise; cpu = 0.4", "b web; tasks = 1"]
+            .map(|job| world.accept(&format!("{job}; team = '{team}'")).job.unwrap());
+        assert_eq!(world.ledger.job(service).unwrap().current.cpu > Millicores(400), learns);
+        let words = tailbound_ledger::Words::of(world.ledger.job(batch).unwrap());
+        assert_eq!(world.ledger.programs().get(&words).is_some(), learns);
+    }
+}
+
+#[test]
+fn neither_side_of_a_throttle_is_told_the_others_name() {
+    let mut world = World::new(1, 8.0);
+    world.set_team("pay", &[]);
+    let victim = world.accept("till web; promise").job;
+    let job = world.accept("miner scan; team = 'pay'").job;
+    let evidence = "till was over its target at 5 MB/s, so it is cut for till.".into();
+    world.notice("h1", Notice { kind: NoticeKind::Throttled(victim), job, evidence });
+    let told = |team| {
+        let last = world.ledger.events_from(0, |it| it.owner() == Some(team)).next_back();
+        world.ledger.as_told_to(team, &last.unwrap().reason.unwrap())
+    };
+    assert_eq!(
+        told("pay"),
+        "(another team's job) was over its target at 5 MB/s, so it is cut for (another team's job)."
+    );
+    assert!(told("default").starts_with("best-effort job (another team's job): default/till was"));
+}
+
+#[test]
+fn a_rollback_cannot_take_back_the_quota_that_a_scale_down_freed() {
+    let mut world = at_quota();
+    world.run(60);
+    world.accept(&reserved("db v1", 1, 2));
+    world.accept(&reserved("api v1", 2, 2));
+    assert_eq!(world.job("pay/db").rollout, Rollout::Rolling);
+    world.over_quota(Request::Rollback { job: "pay/db".parse().unwrap(), to: Some(1) });
+}

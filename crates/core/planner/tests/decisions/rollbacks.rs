@@ -1,0 +1,169 @@
+//! A rollback goes to the last good version of another program, whatever came between.
+
+use tailbound_ledger::{AccessChange, Change, Outcome, Rollout, RolloutChange};
+use tailbound_model::Secret;
+use tailbound_planner::Request;
+
+use crate::{
+    turns::{programs, serving},
+    world::{IDLE, Program, World, submit},
+};
+
+fn roll_back_to(world: &mut World, to: Option<u32>) -> Result<(), String> {
+    let outcome = world.request(Request::Rollback { job: "web".parse().unwrap(), to });
+    world.run(20);
+    match outcome {
+        Outcome::Accepted(_) => Ok(()),
+        Outcome::Refused(refusal) => Err(refusal.to_string()),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn roll_back(world: &mut World) -> bool {
+    roll_back_to(world, None).is_ok()
+}
+
+fn runs(world: &World) -> String {
+    let mut programs = programs(world);
+    programs.dedup();
+    programs.join(" ")
+}
+
+#[test]
+fn any_mix_of_scales_restarts_and_failed_versions_is_passed_over() {
+    let job = || "web".parse().unwrap();
+    let steps = [
+        Request::Scale { job: job(), replicas: 3 },
+        Request::Restart { job: job() },
+        submit("web v2; promise; replicas = 2"),
+        submit("web broken; promise"),
+    ];
+    for (first, second) in steps.iter().flat_map(|it| steps.iter().map(move |next| (it, next))) {
+        // At once, while the program is still watched, and afterwards.
+        for pause in [0, 20, 70] {
+            let mut world = serving(4, "promise");
+            world.programs.insert("broken", Program { starts: false, ..IDLE });
+            world.accept("web v2; promise");
+            world.run(15);
+            for step in [first, second] {
+                world.request(step.clone());
+                world.run(pause);
+            }
+            // A version that has not failed yet is itself what the rollback undoes.
+            if world.job("web").spec().template.command == ["broken"] {
+                assert!(roll_back(&mut world));
+                assert_eq!(runs(&world), "v2");
+            }
+            // Right after an automatic rollback, going further takes the version's number.
+            let to = world.job("web").undone_failure().map(|_| 1);
+            assert_eq!(roll_back_to(&mut world, to), Ok(()));
+            assert_eq!((&*runs(&world), world.job("web").rollout), ("v1", Rollout::Complete));
+            assert!(!roll_back(&mut world));
+        }
+    }
+}
+
+#[test]
+fn a_job_with_one_program_has_nothing_to_return_to() {
+    let job = || "web".parse().unwrap();
+    for step in [Request::Scale { job: job(), replicas: 3 }, Request::Restart { job: job() }] {
+        let mut world = serving(2, "replicas = 1");
+        world.request(step);
+        world.run(10);
+        assert!(!roll_back(&mut world));
+    }
+}
+
+#[test]
+fn repeated_rollbacks_go_further_back_and_never_to_a_program_that_was_rolled_back() {
+    let mut world = serving(2, "replicas = 1");
+    for program in ["v3", "v2", "v4", "v3"] {
+        world.accept(&format!("web {program}"));
+        world.run(10);
+    }
+    for program in ["v4", "v2", "v1"] {
+        assert!(roll_back(&mut world));
+        assert_eq!(runs(&world), program);
+    }
+    assert!(!roll_back(&mut world));
+}
+
+#[test]
+fn the_files_count_is_undone_and_a_later_scale_is_kept_if_it_fits() {
+    for (scale, memory, count) in [(None, 1, 2), (Some(3), 1, 3), (Some(5), 3, 2)] {
+        let mut world =
+            serving(2, &format!("class = 'reserved'; replicas = 2; memory = '{memory}GiB'"));
+        world.accept("web v2; class = 'reserved'; memory = '1GiB'");
+        world.run(30);
+        if let Some(replicas) = scale {
+            world.request(Request::Scale { job: "web".parse().unwrap(), replicas });
+            world.run(10);
+        }
+        assert!(roll_back(&mut world));
+        assert_eq!(programs(&world), vec!["v1"; count]);
+    }
+}
+
+#[test]
+fn a_rollback_right_after_an_automatic_one_is_refused_and_names_the_way_further_back() {
+    let mut world = serving(2, "replicas = 1");
+    world.programs.insert("broken", Program { starts: false, ..IDLE });
+    for program in ["v2", "broken"] {
+        world.accept(&format!("web {program}"));
+        world.run(80);
+    }
+    let refusal = roll_back_to(&mut world, None).unwrap_err();
+    assert!(refusal.contains("version 3 failed, and version 4 runs the program of version 2"));
+    assert!(refusal.contains("rollback web --to 1"), "{refusal}");
+    for running in [2, 4] {
+        assert_eq!(roll_back_to(&mut world, Some(running)), Ok(()));
+        assert_eq!((&*runs(&world), world.job("web").current.version), ("v2", 4));
+    }
+    assert!(roll_back_to(&mut world, Some(3)).unwrap_err().ends_with(": 1, 2, 4"));
+    assert_eq!(roll_back_to(&mut world, Some(1)), Ok(()));
+    assert_eq!(runs(&world), "v1");
+}
+
+#[test]
+fn a_rollback_to_a_version_forgets_those_that_it_passes_over() {
+    let mut world = serving(2, "replicas = 1");
+    for program in ["v2", "v3", "v4"] {
+        world.accept(&format!("web {program}"));
+        world.run(10);
+    }
+    for (to, program) in [(Some(2), "v2"), (None, "v1")] {
+        assert_eq!(roll_back_to(&mut world, to), Ok(()));
+        assert_eq!(runs(&world), program);
+    }
+    assert!(!roll_back(&mut world));
+}
+
+#[test]
+fn a_secret_is_kept_for_the_next_rollback_alone_and_its_deletion_forgets_the_versions_up_to_it() {
+    let (mut world, key) = (serving(2, "replicas = 1"), || "key".parse().unwrap());
+    world.request(Request::Access(AccessChange::SetSecret(key(), Secret::new("text"))));
+    for (program, is_deleted) in
+        [("v2; secrets = { KEY = 'key' }", false), ("v3", false), ("v4", true)]
+    {
+        world.accept(&format!("web {program}"));
+        world.run(10);
+        let outcome = world.request(Request::Access(AccessChange::RemoveSecret(key())));
+        assert_eq!(matches!(outcome, Outcome::Accepted(_)), is_deleted, "{program}");
+    }
+    assert!(roll_back(&mut world));
+    assert!(!roll_back(&mut world));
+    assert_eq!(runs(&world), "v3");
+}
+
+#[test]
+fn a_rollback_that_comes_just_before_the_automatic_one_does_the_same() {
+    let mut world = serving(2, "replicas = 1");
+    world.accept("web v2");
+    world.run(80);
+    world.request(Request::Restart { job: "web".parse().unwrap() });
+    let (job, version) = (world.job("web").id, world.job("web").current.version);
+    let failure = Some("it keeps exiting".into());
+    world.commit(Change::Rollout(RolloutChange::Settle { job, version, failure }));
+    assert!(roll_back(&mut world));
+    assert_eq!(runs(&world), "v2");
+}

@@ -1,0 +1,56 @@
+//! Who holds a route on the gateways.
+
+use tailbound_ledger::{AccessChange, Outcome};
+use tailbound_model::Secret;
+use tailbound_planner::Request;
+
+use crate::world::{World, submit};
+
+fn refusal(world: &mut World, request: Request) -> String {
+    let Outcome::Refused(refusal) = world.request(request) else { panic!("it was not refused") };
+    refusal.to_string()
+}
+
+fn routes(world: &World) -> Vec<String> {
+    let table = world.survey().ledger.route_table();
+    table.routes.iter().map(|(route, job)| format!("{route} {job}")).collect()
+}
+
+#[test]
+fn a_route_is_one_jobs_until_that_gives_it_up_and_a_rollback_does_not_take_it_back() {
+    let mut world = World::new(3, 8.0);
+    world.accept("old v1; expose = { host = 'shop' }");
+    world.run(10);
+    let claim = "new v1; expose = { host = 'Shop.', path = '/' }";
+    assert!(refusal(&mut world, submit(claim)).contains("leads to the job old"));
+    world.accept("old v2; expose = { host = 'shop', path = '/old' }");
+    world.accept(claim);
+    world.run(10);
+    let back = world.request(Request::Rollback { job: "old".parse().unwrap(), to: None });
+    assert!(matches!(back, Outcome::Accepted(_)), "{back:?}");
+    assert_eq!(routes(&world), ["shop/ new", "shop/old old"]);
+    world.request(Request::Stop { job: "new".parse().unwrap() });
+    assert_eq!(routes(&world), ["shop/old old"]);
+}
+
+#[test]
+fn a_job_that_finds_no_room_takes_no_route() {
+    let mut world = World::new(1, 2.0);
+    world.refuse("big v1; class = 'reserved'; cpu = 64; expose = { host = 'shop' }");
+    assert_eq!(routes(&world), [""; 0]);
+}
+
+#[test]
+fn a_certificate_must_exist_and_stay_and_its_change_is_news_to_gateways() {
+    let (mut world, job) = (World::new(1, 8.0), "web v1; expose = { host = 'shop', tls = 'cert' }");
+    assert!(refusal(&mut world, submit(job)).contains("no secret named cert"));
+    let set =
+        |text| Request::Access(AccessChange::SetSecret("cert".parse().unwrap(), Secret::new(text)));
+    world.request(set("first"));
+    world.accept(job);
+    let before = world.survey().ledger.routes_version();
+    world.request(set("second"));
+    assert_ne!(world.survey().ledger.routes_version(), before);
+    let remove = Request::Access(AccessChange::RemoveSecret("cert".parse().unwrap()));
+    assert!(refusal(&mut world, remove).contains("certificate of shop"));
+}

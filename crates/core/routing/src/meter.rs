@@ -1,0 +1,251 @@
+//! Counts what one router sees of one service, for its host to pass up the hierarchy.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tailbound_model::{JobId, Mono, Target, TaskId, WINDOW};
+use tailbound_sketch::{Recorder, Summary};
+use tailbound_wire::{CallCounts, CallReport, CallStats, Callee, Caller, CallerId, Reach};
+
+use crate::{
+    Ending, Ticket,
+    contact::{Contact, NoAnswer},
+};
+
+/// No shorter silence counts as a failure, whatever the target. A pause for garbage is shorter.
+const LEAST_SILENCE: Duration = Duration::from_millis(500);
+
+/// What a router's worker tells its host.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RouterReport {
+    /// When it was made.
+    pub at: Mono,
+    /// Every request that ended before this is in its windows, or in an earlier report's.
+    pub through: Mono,
+    /// The jobs whose requests it counts.
+    pub jobs: Vec<JobId>,
+    /// The requests that ended in each second, by the middle of that second.
+    pub windows: Vec<(Mono, JobId, Summary)>,
+    /// What it has seen since it last said. The host fills in who the caller is.
+    pub calls: CallReport,
+    /// What its process has used so far.
+    pub cpu_time: Duration,
+}
+
+/// What a request counts for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Counting {
+    /// It is held to the promise's targets.
+    Request,
+    /// A TCP connection carries any number of requests, so it is counted but held to no target.
+    Connection,
+    /// The job's `spans` filter leaves it out, as it does a long poll.
+    Excluded,
+}
+
+/// How long a request, or one attempt, waited for its answer to begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wait {
+    /// What it counts for.
+    pub counting: Counting,
+    /// Without the time for which the caller held back its body.
+    pub took: Duration,
+    /// The network's usual round trip to the replica, which is not held against the promise.
+    pub round_trip: Duration,
+}
+
+impl Wait {
+    fn at_service(self) -> Duration {
+        self.took.saturating_sub(self.round_trip)
+    }
+
+    /// Those of `all` that it is held to.
+    fn targets(self, all: &[Target]) -> &[Target] {
+        if self.counting == Counting::Request { all } else { &[] }
+    }
+}
+
+/// One service's counts.
+#[derive(Debug, Default)]
+pub struct Meter {
+    job: Option<JobId>,
+    targets: Vec<Target>,
+    watched: Vec<TaskId>,
+    /// Its promise has not begun, so failures must not tell against that.
+    is_starting: bool,
+    is_shaped: bool,
+    window: Recorder,
+    window_end: Mono,
+    closed: Vec<(Mono, JobId, Summary)>,
+    /// The start of the second in which it last gave a whole report.
+    reported: Mono,
+    service: Contact,
+    replicas: BTreeMap<TaskId, Contact>,
+}
+
+impl Meter {
+    /// `second` is when the present second began. Callers whose traffic `is_shaped` may be slow by
+    /// their own throttle, so their requests are counted, but tell nothing against the service.
+    pub fn new(second: Mono, is_shaped: bool) -> Self {
+        Self { window_end: second + WINDOW, reported: second, is_shaped, ..Self::default() }
+    }
+
+    /// Takes a new description of the service.
+    pub fn update(&mut self, callee: &Callee) {
+        let targets = if self.is_shaped { Vec::new() } else { callee.targets.clone() };
+        if (self.job, &self.targets) != (callee.job, &targets) {
+            self.close_window();
+            (self.job, self.targets) = (callee.job, targets);
+            (self.window, self.service) = (Recorder::new(&self.targets), Contact::default());
+        }
+        self.is_starting = callee.target.is_some() && callee.targets.is_empty();
+        self.watched.clone_from(&callee.watched);
+        let is_listed = |task| callee.endpoints.binary_search_by_key(&task, |it| it.task).is_ok();
+        self.replicas.retain(|task, _| is_listed(*task));
+    }
+
+    /// For how long a request may go unanswered before that tells against its replica.
+    fn silence_limit(&self) -> Duration {
+        self.targets.iter().map(|target| target.latency * 2).fold(LEAST_SILENCE, Ord::max)
+    }
+
+    /// The start of an answer has come, or a TCP connection is open.
+    pub fn handle_answer(&mut self, now: Mono, ticket: Ticket) {
+        self.service.handle_answer(now);
+        self.replicas.entry(ticket.task).or_default().handle_answer(now);
+    }
+
+    /// A request still waits, with these attempts. Once it `is_sent`, only a target makes it overdue.
+    pub fn handle_waiting(&mut self, now: Mono, wait: Wait, is_sent: bool, open: &[Ticket]) {
+        let limit = self.silence_limit();
+        if wait.took < limit || is_sent && wait.targets(&self.targets).is_empty() {
+            return;
+        }
+        self.service.handle_no_answer(now, now - wait.took, NoAnswer::Certain, limit);
+        for ticket in open.iter().filter(|ticket| now.since(ticket.sent) >= limit) {
+            let contact = self.replicas.entry(ticket.task).or_default();
+            contact.handle_no_answer(now, ticket.sent, NoAnswer::Certain, limit);
+        }
+    }
+
+    /// An attempt that was answered is over, with its answer's body.
+    pub fn handle_answered_end(&mut self, ticket: Ticket, wait: Wait, failed: bool) {
+        if wait.counting != Counting::Excluded {
+            let contact = self.replicas.entry(ticket.task).or_default();
+            contact.count(wait.at_service(), failed, wait.targets(&self.targets));
+        }
+    }
+
+    /// An attempt was given up before it had a connection.
+    pub fn handle_unconnected(&mut self, now: Mono, ticket: Ticket) {
+        let limit = self.silence_limit();
+        let contact = self.replicas.entry(ticket.task).or_default();
+        contact.handle_no_answer(now, ticket.sent, NoAnswer::Cancelled, limit);
+    }
+
+    /// An attempt is over, and had no answer.
+    pub fn handle_unanswered_end(&mut self, now: Mono, ticket: Ticket, wait: Wait, ending: Ending) {
+        let (limit, targets) = (self.silence_limit(), wait.targets(&self.targets));
+        let how = match ending {
+            Ending::Unreachable => NoAnswer::Certain,
+            Ending::Failed => NoAnswer::Reset,
+            // That is when a hedge goes out.
+            _ if targets.iter().any(|it| wait.at_service() >= it.latency / 2) => {
+                NoAnswer::Cancelled
+            }
+            Ending::Cancelled | Ending::Succeeded => return,
+        };
+        let contact = self.replicas.entry(ticket.task).or_default();
+        contact.handle_no_answer(now, ticket.sent, how, limit);
+        let failed = how != NoAnswer::Cancelled;
+        let has_missed = failed || targets.iter().any(|it| wait.at_service() > it.latency);
+        if has_missed && wait.counting != Counting::Excluded {
+            contact.count(wait.at_service(), failed, targets);
+        }
+    }
+
+    /// A request has ended with a replica's answer.
+    pub fn handle_request(&mut self, now: Mono, wait: Wait, failed: bool) {
+        if wait.counting == Counting::Excluded {
+            return;
+        }
+        self.advance(now);
+        let is_judged = wait.counting == Counting::Request;
+        let is_over = |target| is_judged.then(|| wait.at_service() > target);
+        self.window.record_by(wait.took, failed, is_over);
+        self.service.count(wait.at_service(), failed, wait.targets(&self.targets));
+    }
+
+    /// The router has given a request up.
+    pub fn handle_failure(&mut self, now: Mono, wait: Wait, was_sent: bool) {
+        let how = if was_sent { NoAnswer::Reset } else { NoAnswer::Certain };
+        self.service.handle_no_answer(now, now - wait.took, how, self.silence_limit());
+        self.handle_request(now, wait, true);
+    }
+
+    /// The caller has left. As at a replica's host, the request has missed the targets that had passed,
+    /// has failed if all had, and counts for nothing if none had.
+    pub fn handle_abandoned(&mut self, now: Mono, wait: Wait) {
+        let targets = wait.targets(&self.targets);
+        let passed = targets.iter().filter(|it| wait.at_service() > it.latency).count();
+        if passed > 0 {
+            let (failed, limit) = (passed == targets.len(), self.silence_limit());
+            self.service.handle_no_answer(now, now - wait.took, NoAnswer::Cancelled, limit);
+            self.handle_request(now, wait, failed);
+        }
+    }
+
+    /// Adds what is due to `report`, whose `through` is when the present second began. Within a second
+    /// that is only what has begun to fail, so call it a few times in each.
+    pub fn poll(&mut self, report: &mut RouterReport) {
+        // The two clocks behind `through` are read a little apart.
+        let is_new_second = report.through.since(self.reported) > WINDOW / 2;
+        if is_new_second {
+            self.advance(report.through + WINDOW / 2);
+            (self.reported, self.window_end) = (report.through, report.through + WINDOW);
+        }
+        report.windows.append(&mut self.closed);
+        let Some(job) = self.job else { return };
+        report.jobs.push(job);
+        if self.is_shaped {
+            return;
+        }
+        let targets = &self.targets;
+        let word = |contact: &mut Contact| {
+            let (reach, counts) =
+                (is_new_second || contact.is_urgent()).then(|| contact.take(targets))??;
+            Some(Caller { id: CallerId(0), reach, counts })
+        };
+        let of_service = word(&mut self.service).filter(|_| !self.is_starting);
+        report.calls.services.extend(of_service.map(|it| (job, it.into())));
+        for (task, contact) in &mut self.replicas {
+            let Some(caller) = word(contact) else { continue };
+            let is_sample = caller.reach != Reach::Failing
+                && !is_in_trouble(&caller.counts, targets)
+                && !self.watched.contains(task);
+            report.calls.replicas.insert(*task, CallStats { is_sample, ..caller.into() });
+        }
+    }
+
+    /// Has the next report carry the requests of the present second too.
+    pub fn close_window(&mut self) {
+        if self.window.count() > 0 {
+            let (middle, requests) = (self.window_end - WINDOW / 2, self.window.take());
+            self.closed.extend(self.job.map(|job| (middle, job, requests)));
+        }
+    }
+
+    fn advance(&mut self, now: Mono) {
+        if now >= self.window_end {
+            self.close_window();
+            let skipped = Duration::from_secs(now.since(self.window_end).as_secs());
+            self.window_end = self.window_end + skipped + WINDOW;
+        }
+    }
+}
+
+/// To pick out every stray miss would make the replicas that are only sampled look worse than they are.
+fn is_in_trouble(counts: &CallCounts, targets: &[Target]) -> bool {
+    let mut targets = targets.iter().enumerate();
+    targets.any(|(index, it)| counts.missed(index) >= it.quantile.convincing(counts.requests))
+}

@@ -1,0 +1,40 @@
+//! Leaves the listening sockets with systemd, so that clients wait at them through a restart.
+
+use std::{
+    io,
+    net::{self, SocketAddr},
+    os::fd::{AsFd, FromRawFd},
+};
+
+use sd_notify::NotifyState::{FdName, FdStore, FdStoreRemove};
+use tailbound_router::front;
+use tokio::net::TcpListener;
+
+/// The sockets that the last process left, by name.
+pub struct Inherited(Vec<(String, net::TcpListener)>);
+
+impl Inherited {
+    /// # Safety
+    /// Call it once in a process.
+    pub unsafe fn take() -> io::Result<Self> {
+        // SAFETY: systemd has given these descriptors to this process, and nothing else takes them.
+        let own = |(socket, name)| (name, unsafe { net::TcpListener::from_raw_fd(socket) });
+        Ok(Self(sd_notify::listen_fds_with_names()?.map(own).collect()))
+    }
+
+    /// The inherited socket, unless the address has changed.
+    pub fn listen(&mut self, name: &str, address: SocketAddr) -> io::Result<TcpListener> {
+        if let Some((_, old)) = self.0.extract_if(.., |(it, _)| it == name).next() {
+            if old.local_addr()? == address {
+                old.set_nonblocking(true)?;
+                return TcpListener::from_std(old);
+            }
+            // systemd closes its copy some time later.
+            rustix::net::shutdown(&old, rustix::net::Shutdown::Both).ok();
+            sd_notify::notify(&[FdStoreRemove, FdName(name)])?;
+        }
+        let listener = front::listen(address)?;
+        sd_notify::notify_with_fds(&[FdStore, FdName(name)], &[listener.as_fd()])?;
+        Ok(listener)
+    }
+}

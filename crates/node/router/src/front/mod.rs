@@ -1,0 +1,264 @@
+//! A gateway's side of the router: it takes requests from strangers, and finds the job by host and path.
+
+mod head;
+mod patience;
+mod request;
+mod routes;
+
+use std::{
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use arc_swap::ArcSwap;
+use futures::FutureExt;
+use hyper::service::service_fn;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::conn::auto,
+};
+pub use ipnet::IpNet;
+use rustls::{
+    ServerConfig,
+    crypto::ring,
+    server::{ClientHello, ResolvesServerCert},
+    sign::CertifiedKey,
+};
+use socket2::{SockRef, TcpKeepalive};
+use tailbound_model::UnixMillis;
+use tailbound_transport::crowd::{Connection, Connections};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::io::InspectReader;
+
+pub(crate) use self::patience::Exchange;
+pub use self::routes::Routes;
+use self::{
+    head::{Client, MAX_HEAD_BYTES, host_name},
+    patience::{GREETING_LIMIT, LOOK_INTERVAL, Verdict, Visit},
+};
+use crate::{
+    Folder, reports,
+    socket::Brittle,
+    table::Table,
+    upstream::{MAX_HEADERS, STREAM_WINDOW},
+    worker::{BACKLOG, Shift, next_caller},
+};
+
+const MAX_STREAMS: u32 = 250;
+/// What the uploads of one HTTP/2 connection may have waiting together.
+const CONNECTION_WINDOW: u32 = 4 * STREAM_WINDOW;
+/// How long a stopping gateway waits for its open requests.
+const DRAIN_LIMIT: Duration = Duration::from_secs(10);
+/// A close could cross a request, so for this long it says `Connection: close` in its answers instead.
+const LAST_CALL: Duration = Duration::from_millis(500);
+/// Ends a quiet stream or tunnel whose client has vanished, after about two minutes.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(60))
+    .with_interval(Duration::from_secs(10))
+    .with_retries(6);
+
+/// What a gateway's operator chooses.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The most connections, and also the most requests in progress.
+    pub max_connections: usize,
+    /// The load balancers whose `Forwarded` and `X-Forwarded-*` fields are believed.
+    pub trusted_proxies: Vec<IpNet>,
+    /// Where plain requests for a route with TLS are sent.
+    pub https_port: u16,
+}
+
+#[derive(Default)]
+struct Current(ArcSwap<Routes>);
+
+impl std::fmt::Debug for Current {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Routes")
+    }
+}
+
+impl ResolvesServerCert for Current {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.load().certificate(&host_name(hello.server_name()?))?.certified.clone())
+    }
+}
+
+/// The proxy of one gateway.
+pub struct Front {
+    settings: Settings,
+    table: Table,
+    routes: Arc<Current>,
+    tls: TlsAcceptor,
+    connections: Arc<Connections>,
+    requests: Arc<Semaphore>,
+    shift: Shift,
+    answers: [AtomicU64; 5],
+}
+
+/// Clients wait at the socket until [`Front::serve`] has it.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Each connection inherits these two.
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG as u32)
+}
+
+impl Front {
+    /// It has no routes yet. Needs a runtime.
+    pub fn new(folder: Folder, settings: Settings) -> anyhow::Result<Arc<Self>> {
+        let routes = Arc::new(Current::default());
+        let mut tls = ServerConfig::builder_with_provider(tailbound_transport::provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_cert_resolver(routes.clone());
+        tls.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
+        tls.ticketer = ring::Ticketer::new()?;
+        Ok(Arc::new(Self {
+            table: Table::load(folder)?,
+            routes,
+            tls: Arc::new(tls).into(),
+            connections: Connections::new(settings.max_connections),
+            requests: Arc::new(Semaphore::new(settings.max_connections)),
+            shift: Shift::default(),
+            answers: Default::default(),
+            settings,
+        }))
+    }
+
+    /// Open connections follow the new routes from their next request.
+    pub fn set_routes(&self, routes: Routes) {
+        self.routes.0.store(Arc::new(routes));
+    }
+
+    /// How many answers have had a status of 1xx, 2xx and so on.
+    pub fn answers(&self) -> [u64; 5] {
+        self.answers.each_ref().map(|count| count.load(Relaxed))
+    }
+
+    /// When each host's certificate expires.
+    pub fn expiries(&self) -> Vec<(String, UnixMillis)> {
+        let routes = self.routes.0.load();
+        routes
+            .0
+            .keys()
+            .filter_map(|host| Some((host.clone(), routes.certificate(host)?.expires)))
+            .collect()
+    }
+
+    /// Serves until `stop` is ready, and then for as long as open requests need, within a limit.
+    pub async fn serve(
+        self: Arc<Self>,
+        http: TcpListener,
+        https: TcpListener,
+        stop: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let work = async {
+            tokio::select! {
+                () = self.accept(http, false) => {}
+                () = self.accept(https, true) => {}
+                () = stop => {}
+            }
+            let _cut_short = timeout(DRAIN_LIMIT, self.shift.finish()).await;
+        };
+        tokio::select! {
+            failed = self.table.follow() => failed,
+            () = reports::send_during(work, &self.table) => Ok(()),
+        }
+    }
+
+    async fn accept(self: &Arc<Self>, listener: TcpListener, is_tls: bool) {
+        loop {
+            let (stream, from) = next_caller(&listener).await;
+            // A failure leaves the other listener, or the next client, the room that was made.
+            if self.connections.has_room()
+                && let Ok(place) = timeout(LOOK_INTERVAL, self.connections.admit()).await
+            {
+                self.shift.spawn(self.clone().greet(stream, from, place, is_tls));
+            }
+        }
+    }
+
+    async fn greet(
+        self: Arc<Self>,
+        stream: TcpStream,
+        from: SocketAddr,
+        place: Arc<Connection>,
+        is_tls: bool,
+    ) {
+        let (stream, address) = (Brittle::new(stream), from.ip().to_canonical());
+        let is_trusted = self.settings.trusted_proxies.iter().any(|it| it.contains(&address));
+        let mut client = Client { address, is_trusted, server_name: None };
+        if !is_tls {
+            return Box::pin(self.converse(stream, client, place)).await;
+        }
+        let handshake = tokio::select! {
+            done = timeout(GREETING_LIMIT, self.tls.accept(stream)) => done,
+            () = place.evicted() => return,
+        };
+        let Ok(Ok(stream)) = handshake else { return };
+        client.server_name = Some(host_name(stream.get_ref().1.server_name().unwrap_or_default()));
+        Box::pin(self.converse(stream, client, place)).await;
+    }
+
+    async fn converse(
+        self: Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        client: Client,
+        place: Arc<Connection>,
+    ) {
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http1().max_buf_size(MAX_HEAD_BYTES).max_headers(MAX_HEADERS);
+        (builder.http2().max_concurrent_streams(MAX_STREAMS))
+            .max_pending_accept_reset_streams(MAX_STREAMS as usize)
+            .max_header_list_size(MAX_HEAD_BYTES as u32)
+            .max_send_buf_size(MAX_HEAD_BYTES)
+            .initial_stream_window_size(STREAM_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW);
+        let (visit, client) = (Visit::new(place), Arc::new(client));
+        let reader = visit.clone();
+        let stream = InspectReader::new(stream, move |bytes: &[u8]| reader.note_read(bytes));
+        let handler = service_fn(|request| {
+            let begun = visit.begin(self.requests.clone().try_acquire_owned().ok());
+            let (front, client) = (self.clone(), client.clone());
+            async move { Ok::<_, Infallible>(front.answer(&client, request, begun).await) }
+        });
+        let mut connection =
+            pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), handler));
+        let mut is_closing = false;
+        let mut last_call = pin!(self.shift.over().then(|()| sleep(LAST_CALL)));
+        loop {
+            let verdict = tokio::select! {
+                biased;
+                _ = connection.as_mut() => return visit.leave_to_tunnel(),
+                () = sleep(LOOK_INTERVAL) => visit.look(),
+                () = visit.place.evicted() => if visit.is_busy() { Verdict::Finish } else { Verdict::Close },
+                () = &mut last_call, if !is_closing => Verdict::Finish,
+            };
+            match verdict {
+                Verdict::Stay => {}
+                Verdict::Idle | Verdict::Finish if !is_closing => {
+                    is_closing = true;
+                    connection.as_mut().graceful_shutdown();
+                }
+                Verdict::Finish => {}
+                Verdict::Idle | Verdict::Close => return,
+            }
+        }
+    }
+}

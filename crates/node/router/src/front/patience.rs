@@ -1,0 +1,182 @@
+//! How long a client may keep the gateway waiting. The time that a replica takes never counts.
+
+use std::{
+    pin::Pin,
+    sync::{Arc, Weak},
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use hyper::body::{Body, Frame, SizeHint};
+use parking_lot::Mutex;
+use tailbound_transport::crowd::{Busy, Connection};
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+
+use super::head::MAX_HEAD_BYTES;
+
+/// For the TLS handshake, and again for the head of the first request.
+pub(super) const GREETING_LIMIT: Duration = Duration::from_secs(10);
+/// From an answer to the end of the next head. Load balancers commonly reuse a connection for 60 s.
+const IDLE_LIMIT: Duration = Duration::from_secs(75);
+/// For the next part of a body to be sent, or read.
+const STALL_LIMIT: Duration = Duration::from_secs(60);
+pub(super) const LOOK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// What one client's connection is waiting for.
+pub(super) struct Visit {
+    pub place: Arc<Connection>,
+    state: Mutex<State>,
+}
+
+struct State {
+    open: Vec<Weak<Exchange>>,
+    /// Absent while the connection may be closed to make room.
+    busy: Option<Busy>,
+    /// When the next request is overdue, if none is open.
+    due: Instant,
+    /// What was read while no request was open.
+    head: Vec<u8>,
+    is_tunnel: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Stay,
+    /// No request is open, and the next is overdue.
+    Idle,
+    /// Some requests have stalled, and others have not.
+    Finish,
+    Close,
+}
+
+impl Visit {
+    pub fn new(place: Arc<Connection>) -> Arc<Self> {
+        let (open, busy, head, is_tunnel) = Default::default();
+        let state =
+            Mutex::new(State { open, busy, due: Instant::now() + GREETING_LIMIT, head, is_tunnel });
+        Arc::new(Self { place, state })
+    }
+
+    /// Also returns the bytes of the request's head, unless the client sent it early.
+    pub fn begin(self: &Arc<Self>, room: Option<OwnedSemaphorePermit>) -> (Arc<Exchange>, Vec<u8>) {
+        let (upload, download) = Default::default();
+        let exchange = Arc::new(Exchange { visit: self.clone(), upload, download, room });
+        let mut state = self.state.lock();
+        state.open.push(Arc::downgrade(&exchange));
+        state.busy.get_or_insert_with(|| self.place.busy());
+        (exchange, std::mem::take(&mut state.head))
+    }
+
+    /// Call it every [`LOOK_INTERVAL`]. A client that has stalled for that long makes way if need be.
+    pub fn look(&self) -> Verdict {
+        let open = self.state.lock().open.clone();
+        let waits = open
+            .iter()
+            .filter_map(Weak::upgrade)
+            .map(|it| it.upload.waited().max(it.download.waited()));
+        let waits = Vec::from_iter(waits);
+        let mut state = self.state.lock();
+        let (Some(least), Some(most)) = (waits.iter().min(), waits.iter().max()) else {
+            let is_idle = state.open.is_empty() && state.due <= Instant::now();
+            return if is_idle { Verdict::Idle } else { Verdict::Stay };
+        };
+        if *least >= LOOK_INTERVAL {
+            state.busy = None;
+        } else if !state.open.is_empty() {
+            state.busy.get_or_insert_with(|| self.place.busy());
+        }
+        match (*least >= STALL_LIMIT, *most >= STALL_LIMIT) {
+            (true, _) => Verdict::Close,
+            (false, true) => Verdict::Finish,
+            (false, false) => Verdict::Stay,
+        }
+    }
+
+    /// Keeps a copy of each head. hyper drops a `Content-Length` that comes with `Transfer-Encoding`,
+    /// and only the copy shows that a request had both.
+    pub fn note_read(&self, bytes: &[u8]) {
+        let mut state = self.state.lock();
+        if state.open.is_empty() && !state.is_tunnel && state.head.len() < MAX_HEAD_BYTES {
+            state.head.extend_from_slice(bytes);
+        }
+    }
+
+    /// HTTP has ended. If the connection lives on it is a tunnel, which never makes way.
+    pub fn leave_to_tunnel(&self) {
+        let mut state = self.state.lock();
+        state.is_tunnel = true;
+        state.busy.get_or_insert_with(|| self.place.busy());
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.state.lock().busy.is_some()
+    }
+}
+
+/// One request, until both of its bodies have passed.
+pub(crate) struct Exchange {
+    visit: Arc<Visit>,
+    pub upload: Wait,
+    download: Wait,
+    /// Absent if the gateway has too many requests.
+    pub(super) room: Option<OwnedSemaphorePermit>,
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        let mut state = self.visit.state.lock();
+        state.open.retain(|it| it.strong_count() > 0);
+        if state.open.is_empty() && !state.is_tunnel {
+            (state.busy, state.due) = (None, Instant::now() + IDLE_LIMIT);
+        }
+    }
+}
+
+/// Since when one body has waited for the client.
+#[derive(Default)]
+pub(crate) struct Wait(Mutex<Option<Instant>>);
+
+impl Wait {
+    pub fn set_waiting(&self, is_waiting: bool) {
+        let mut since = self.0.lock();
+        *since = is_waiting.then(|| since.unwrap_or_else(Instant::now));
+    }
+
+    fn waited(&self) -> Duration {
+        self.0.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+}
+
+/// An answer's body. hyper asks for the next frame when the client has made room for it.
+pub(super) struct Watched<B> {
+    pub body: B,
+    pub exchange: Arc<Exchange>,
+}
+
+impl<B: Body + Unpin> Body for Watched<B> {
+    type Data = B::Data;
+    type Error = B::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<B::Data>, B::Error>>> {
+        let polled = Pin::new(&mut self.body).poll_frame(context);
+        self.exchange.download.set_waiting(polled.is_ready());
+        polled
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl<B> Drop for Watched<B> {
+    fn drop(&mut self) {
+        self.exchange.download.set_waiting(false);
+    }
+}

@@ -1,0 +1,134 @@
+//! Tells the witnesses of a service's replicas which requests are overdue, and takes their warnings.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::SocketAddr,
+    sync::{Arc, Weak},
+};
+
+use parking_lot::Mutex;
+use tailbound_model::{Mono, TaskId};
+use tailbound_routing::{SUBSCRIPTION_LASTS, Testimony, Ticket};
+use tailbound_wire::Endpoint;
+use tokio::{
+    net::{UdpSocket, lookup_host},
+    sync::mpsc,
+};
+
+use crate::{
+    peers::{self, Question, Reply},
+    service::Service,
+};
+
+/// Words past this are dropped, as the network might drop them.
+const QUEUED_WORDS: usize = 256;
+
+/// A router's host and port.
+type Address = Arc<(String, u16)>;
+
+pub(crate) struct Lookout {
+    /// Each replica's witness, and when to subscribe there again.
+    witnesses: Mutex<BTreeMap<TaskId, (Address, Mono)>>,
+    words: mpsc::Sender<(Address, Question)>,
+}
+
+impl Lookout {
+    pub fn start(service: Weak<Service>) -> Self {
+        let (words, queue) = mpsc::channel(QUEUED_WORDS);
+        tokio::spawn(converse(service, queue));
+        Self { witnesses: Mutex::default(), words }
+    }
+
+    /// A replica's witness is the router of the next replica on another host, since a host that stalls
+    /// takes its own router with it. Every caller has the endpoints in the same order.
+    pub fn update(&self, endpoints: &[Endpoint]) {
+        let mut witnesses = self.witnesses.lock();
+        let mut known = std::mem::take(&mut *witnesses);
+        for (position, replica) in endpoints.iter().enumerate().filter(|_| endpoints.len() > 1) {
+            let mut others = endpoints[position..].iter().chain(&endpoints[..position]);
+            let witness = others.find(|it| it.host != replica.host).unwrap_or(replica);
+            let address = Arc::new((witness.address.clone(), witness.router_port));
+            let kept = known.remove(&replica.task).filter(|(old, _)| *old == address);
+            witnesses.insert(replica.task, kept.unwrap_or((address, Mono::default())));
+        }
+    }
+
+    /// Keeps this router subscribed for as long as it uses the replica.
+    pub fn note_attempt(&self, ticket: Ticket) {
+        if let Some((witness, due)) = self.witnesses.lock().get_mut(&ticket.task)
+            && *due <= ticket.sent
+        {
+            *due = ticket.sent + SUBSCRIPTION_LASTS / 3;
+            let word = Question::Subscribe { task: ticket.task, cookie: 0 };
+            drop(self.words.try_send((witness.clone(), word)));
+        }
+    }
+
+    pub fn complain(&self, ticket: Ticket) -> Complaint<'_> {
+        self.testify(ticket, Testimony::Overdue);
+        Complaint { lookout: self, ticket, is_answered: false }
+    }
+
+    fn testify(&self, Ticket { task, number, .. }: Ticket, testimony: Testimony) {
+        if let Some((witness, _)) = self.witnesses.lock().get(&task) {
+            let word = Question::Testify { task, attempt: number, testimony };
+            drop(self.words.try_send((witness.clone(), word)));
+        }
+    }
+}
+
+/// An attempt that its replica's witness knows to be overdue, until this is dropped.
+pub(crate) struct Complaint<'a> {
+    lookout: &'a Lookout,
+    pub ticket: Ticket,
+    pub is_answered: bool,
+}
+
+impl Drop for Complaint<'_> {
+    fn drop(&mut self) {
+        let end = if self.is_answered { Testimony::Answered } else { Testimony::Withdrawn };
+        self.lookout.testify(self.ticket, end);
+    }
+}
+
+/// Runs until the service is dropped.
+async fn converse(service: Weak<Service>, mut queue: mpsc::Receiver<(Address, Question)>) {
+    let (nonce, mut socket) = (rand::random::<u64>(), None::<UdpSocket>);
+    loop {
+        let heard = async { Some(peers::receive(socket.as_ref()?, Some(nonce)).await) };
+        let (to, word) = tokio::select! {
+            queued = queue.recv() => {
+                let Some((witness, word)) = queued else { return };
+                let found = lookup_host((witness.0.as_str(), witness.1)).await;
+                // A router whose host has a name listens on IPv4.
+                let Some(to) = found.into_iter().flatten().min() else { continue };
+                (to, word)
+            }
+            Some((from, _, reply)) = heard => match (reply, service.upgrade()) {
+                (Reply::Cookie(task, cookie), _) => (from, Question::Subscribe { task, cookie }),
+                (Reply::Warning(task, warning), Some(service)) => {
+                    service.handle_warning(task, warning);
+                    continue;
+                }
+                _ => continue,
+            },
+        };
+        if let Err(error) = say(&mut socket, to, nonce, &word).await {
+            tracing::debug!(%to, %error, "cannot reach a replica's witness");
+        }
+    }
+}
+
+async fn say(
+    socket: &mut Option<UdpSocket>,
+    to: SocketAddr,
+    nonce: u64,
+    word: &Question,
+) -> io::Result<()> {
+    let socket = match socket {
+        Some(socket) => socket,
+        None => socket.insert(peers::socket_for(to).await?),
+    };
+    peers::send(socket, to, nonce, word).await
+}

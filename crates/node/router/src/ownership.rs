@@ -1,0 +1,29 @@
+//! Proves that a new connection leads to the task that was meant.
+//!
+//! A router that is cut off from the servers keeps old endpoints, and their ports may go to other
+//! jobs. So after it has connected, and before it writes a byte, it asks the replica's host whose the
+//! port is. A task has its port from before it is listed until it has ended, so a yes after the
+//! connection was made covers that connection. No clock is involved.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use tokio::time::timeout;
+
+use crate::peers::{self, Question, Reply};
+
+/// The first and the longest wait before a question is repeated.
+const RESEND: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(250));
+
+/// Asks until the router at `peer` answers. The caller sets the time limit.
+pub(crate) async fn confirm(peer: SocketAddr, port: u16, owner: &str) -> io::Result<()> {
+    let (socket, nonce) = (peers::socket_for(peer).await?, rand::random());
+    let (question, mut wait) = (Question::Holds { port, owner: owner.into() }, RESEND.0);
+    loop {
+        peers::send(&socket, peer, nonce, &question).await?;
+        match timeout(wait, peers::receive(&socket, Some(nonce))).await {
+            Ok((.., Reply::Holds(true))) => return Ok(()),
+            Ok(_) => return Err(io::Error::other("the task has left its port")),
+            Err(_) => wait = (wait * 2).min(RESEND.1),
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Carries what each worker has counted to the process that has the host's uplink.
+//!
+//! A report is written once, so no request counts twice. One that is lost breaks its connection, by
+//! which the host knows not to vouch for those seconds.
+
+use std::{fs, io, time::Duration};
+
+use futures::{FutureExt, SinkExt, StreamExt, stream};
+use rustix::time::{ClockId, clock_gettime};
+use tailbound_model::{Mono, WINDOW};
+use tailbound_routing::RouterReport;
+use tailbound_transport::clock;
+use tokio::{
+    net::{UnixListener, UnixStream},
+    time::{sleep, timeout},
+};
+use tokio_util::{
+    codec::{FramedRead, FramedWrite, LengthDelimitedCodec},
+    sync::CancellationToken,
+};
+
+use crate::{Folder, table::Table};
+
+const SOCKET: &str = "reports.sock";
+/// How soon a replica that has begun to fail is reported.
+const TICK: Duration = Duration::from_millis(250);
+/// A tick comes this long after its time, so that the first of a second is surely within it.
+const MARGIN: Duration = Duration::from_millis(2);
+/// How many windows wait for an agent that is away: about a megabyte, and 200 s of 20 services.
+const MAX_KEPT_WINDOWS: usize = 4096;
+
+/// Now, and when the present second began. A host's fleet time differs from its wall clock by whole seconds.
+pub(crate) fn now_and_second() -> (Mono, Mono) {
+    let (now, wall) = clock::now_and_wall_nanos();
+    (now, now - Duration::from_nanos(wall % WINDOW.as_nanos() as u64))
+}
+
+struct Reporter<'a> {
+    table: &'a Table,
+    link: Option<FramedWrite<UnixStream, LengthDelimitedCodec>>,
+    /// With the windows that no host has taken yet.
+    report: RouterReport,
+}
+
+impl Reporter<'_> {
+    async fn report(&mut self, is_last: bool) {
+        let ((at, through), before) = (now_and_second(), std::mem::take(&mut self.report));
+        let report = &mut self.report;
+        *report = RouterReport { at, through, windows: before.windows, ..RouterReport::default() };
+        report.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+        self.table.services().iter().for_each(|service| service.report(report, is_last));
+        report.windows.drain(..report.windows.len().saturating_sub(MAX_KEPT_WINDOWS));
+        let is_due = through.since(before.through) > WINDOW / 2 || !report.calls.is_empty();
+        if (is_due || is_last) && matches!(timeout(WINDOW, self.send()).await, Ok(Ok(()))) {
+            self.report.windows.clear();
+        }
+    }
+
+    /// Keeps the connection only if the whole report was written.
+    async fn send(&mut self) -> io::Result<()> {
+        let mut link = match self.link.take() {
+            Some(link) => link,
+            None => {
+                let (_open, path) = self.table.folder.socket_path(SOCKET)?;
+                FramedWrite::new(UnixStream::connect(path).await?, LengthDelimitedCodec::new())
+            }
+        };
+        link.send(bytes::Bytes::from(tailbound_codec::encode(&self.report))).await?;
+        self.link = Some(link);
+        Ok(())
+    }
+}
+
+/// Reports a worker's calls until its `work` is done, and then those of its last second.
+pub(crate) async fn send_during(work: impl Future<Output = ()>, table: &Table) {
+    let end = CancellationToken::new();
+    tokio::join!(work.map(|()| end.cancel()), send_until(table, &end));
+}
+
+async fn send_until(table: &Table, end: &CancellationToken) {
+    let mut reporter = Reporter { table, link: None, report: RouterReport::default() };
+    while !end.is_cancelled() {
+        reporter.report(false).await;
+        let tick = if reporter.report.jobs.is_empty() { WINDOW } else { TICK };
+        let (now, second) = now_and_second();
+        let past_tick =
+            Duration::from_nanos((now.since(second).as_nanos() % tick.as_nanos()) as u64);
+        end.run_until_cancelled(sleep(tick - past_tick + MARGIN)).await;
+    }
+    reporter.report(true).await;
+}
+
+/// Gives `take` the reports of the folder's workers, each with a number for its worker, and `None` when
+/// that worker has gone. While the folder takes no socket, as on a full disk, it keeps trying.
+pub async fn collect_reports(
+    folder: &Folder,
+    mut take: impl FnMut(u64, Option<RouterReport>),
+) -> ! {
+    let listen = || {
+        let (_open, path) = folder.socket_path(SOCKET)?;
+        let _left_by_the_last_agent = fs::remove_file(&path);
+        UnixListener::bind(path)
+    };
+    let listener = loop {
+        match listen() {
+            Ok(listener) => break listener,
+            Err(error) => tracing::debug!(%error, "cannot take the router's reports"),
+        }
+        sleep(WINDOW).await;
+    };
+    let (mut workers, mut last_worker) = (stream::SelectAll::new(), 0);
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => match accepted {
+                Ok((link, _)) => {
+                    last_worker += 1;
+                    workers.push(reports(link).map(move |it| (last_worker, it)).boxed());
+                }
+                Err(_) => sleep(TICK).await,
+            },
+            Some((worker, report)) = workers.next() => take(worker, report),
+        }
+    }
+}
+
+/// Ends with `None`, which also stands for a report that cannot be read.
+fn reports(link: UnixStream) -> impl stream::Stream<Item = Option<RouterReport>> {
+    let frames = FramedRead::new(link, LengthDelimitedCodec::new());
+    frames.map(|frame| tailbound_codec::decode(&frame.ok()?).ok()).chain(stream::iter([None]))
+}

@@ -1,0 +1,131 @@
+//! How the router's TCP connections end.
+
+use std::{
+    io::{self, Cursor, IoSlice, Write},
+    mem,
+    os::fd::RawFd,
+    pin::Pin,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf, copy, sink},
+    net::TcpStream,
+    time::timeout,
+};
+
+/// How long a peer may go on sending after it has had everything.
+const LINGER_LIMIT: Duration = Duration::from_secs(5);
+
+/// A stream that ends in a reset unless it was shut down, even if this process is killed. So its peer
+/// cannot take a broken stream for a whole one.
+pub(crate) struct Brittle {
+    stream: TcpStream,
+    is_shut_down: bool,
+    has_peer_ended: bool,
+}
+
+impl Brittle {
+    pub fn new(stream: TcpStream) -> Self {
+        let mut this = Self { stream, is_shut_down: false, has_peer_ended: false };
+        this.reset_at_close();
+        this
+    }
+
+    pub fn reset_at_close(&mut self) {
+        let _closed_already = SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
+        self.is_shut_down = false;
+    }
+}
+
+/// A close with bytes unread is a reset too, which could cost the peer an answer that came before it
+/// had sent everything. So the rest is read first (RFC 9112, section 9.6).
+impl Drop for Brittle {
+    fn drop(&mut self) {
+        if self.is_shut_down
+            && !self.has_peer_ended
+            && let Ok(socket) = SockRef::from(&self.stream).try_clone()
+        {
+            tokio::spawn(timeout(LINGER_LIMIT, async {
+                copy(&mut TcpStream::from_std(socket.into())?, &mut sink()).await
+            }));
+        }
+    }
+}
+
+impl AsyncRead for Brittle {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let room = buffer.remaining();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.has_peer_ended |= room > 0 && room == buffer.remaining();
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Brittle {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        poll_write_joined(&mut self.stream, context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        SockRef::from(&self.stream).set_linger(None)?;
+        self.is_shut_down = true;
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+/// Copies a short message into one piece, since `send` costs less than `writev`.
+pub(crate) fn poll_write_joined(
+    stream: &mut TcpStream,
+    context: &mut Context<'_>,
+    slices: &[IoSlice<'_>],
+) -> Poll<io::Result<usize>> {
+    let mut joined = Cursor::new([0; 2048]);
+    if slices.iter().all(|slice| Write::write_all(&mut joined, slice).is_ok()) {
+        Pin::new(stream).poll_write(context, &joined.get_ref()[..joined.position() as usize])
+    } else {
+        Pin::new(stream).poll_write_vectored(context, slices)
+    }
+}
+
+pub(crate) fn tcp_info(socket: RawFd) -> libc::tcp_info {
+    // SAFETY: it holds only integers.
+    let mut info: libc::tcp_info = unsafe { mem::zeroed() };
+    let mut size = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `size` bytes, and none if it fails.
+    unsafe {
+        libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
+    };
+    info
+}
+
+/// The kernel's measure of a connection's round trip, which no wait for a CPU in this process adds to.
+pub(crate) fn round_trip(socket: RawFd) -> Duration {
+    Duration::from_micros(tcp_info(socket).tcpi_rtt.into())
+}

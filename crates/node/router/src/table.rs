@@ -1,0 +1,96 @@
+//! The services that this router knows, kept in step with its folder.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    io,
+    mem::MaybeUninit,
+    net::Ipv4Addr,
+    os::fd::OwnedFd,
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::RwLock;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use tokio::io::unix::AsyncFd;
+
+use crate::{Folder, service::Service};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) struct Table {
+    pub folder: Folder,
+    changes: AsyncFd<OwnedFd>,
+    services: RwLock<HashMap<Ipv4Addr, Arc<Service>>>,
+}
+
+impl Table {
+    pub fn load(folder: Folder) -> io::Result<Self> {
+        let changes = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
+        inotify::add_watch(&changes, folder.services(), WatchFlags::MOVED_TO | WatchFlags::DELETE)?;
+        // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
+        let changes = unsafe { AsyncFd::register(changes) }?;
+        let table = Self { folder, changes, services: RwLock::default() };
+        table.folder.addresses()?.into_iter().for_each(|address| table.reload(address));
+        Ok(table)
+    }
+
+    pub fn service(&self, address: Ipv4Addr) -> Option<Arc<Service>> {
+        let known = || self.services.read().get(&address).cloned();
+        // A new task may call before the notice of its file has been read.
+        known().or_else(|| {
+            self.reload(address);
+            known()
+        })
+    }
+
+    pub fn services(&self) -> Vec<Arc<Service>> {
+        self.services.read().values().cloned().collect()
+    }
+
+    /// Follows the folder, and closes idle connections.
+    pub async fn follow(&self) -> io::Result<()> {
+        let mut sweeps = tokio::time::interval(SWEEP_INTERVAL);
+        loop {
+            tokio::select! {
+                changed = self.changed() => changed?.into_iter().for_each(|it| self.reload(it)),
+                _ = sweeps.tick() => self.services.read().values().for_each(|it| it.sweep()),
+            }
+        }
+    }
+
+    async fn changed(&self) -> io::Result<BTreeSet<Ipv4Addr>> {
+        let mut ready = self.changes.readable().await?;
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let (mut events, mut changed) =
+            (inotify::Reader::new(self.changes.get_ref(), &mut buffer), BTreeSet::new());
+        while let Ok(event) = events.next() {
+            if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                changed.extend(self.folder.addresses()?);
+                changed.extend(self.services.read().keys());
+            }
+            changed.extend(
+                event.file_name().and_then(|it| it.to_str().ok()?.parse::<Ipv4Addr>().ok()),
+            );
+        }
+        ready.clear_ready();
+        Ok(changed)
+    }
+
+    fn reload(&self, address: Ipv4Addr) {
+        // Held while the file is read, so that an older text never replaces a newer one.
+        let mut services = self.services.write();
+        match self.folder.entry(address) {
+            Ok(entry) => {
+                let kept = services.remove(&address).filter(|it| it.to == entry.to);
+                let service = kept.unwrap_or_else(|| Service::new(entry.to));
+                entry.callee.into_iter().for_each(|callee| service.update(callee));
+                services.insert(address, service);
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                drop(services.remove(&address))
+            }
+            Err(error) => tracing::warn!(%address, %error, "keeping a service's last endpoints"),
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Plain TCP, balanced for each connection.
+
+use std::{io, sync::Arc, time::Duration};
+
+use tailbound_routing::Counting;
+use tokio::{io::copy_bidirectional, net::TcpStream};
+
+use crate::{
+    forward::{Errand, Miss, Permits, forward},
+    service::{Chosen, Service},
+    socket::Brittle,
+};
+
+struct Dial;
+
+impl Errand for Dial {
+    type Connection = TcpStream;
+    type Answer = TcpStream;
+
+    fn is_repeatable(&self) -> bool {
+        false
+    }
+
+    fn counting(&self) -> Counting {
+        Counting::Connection
+    }
+
+    fn held_back(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    async fn connect(&self, to: &Chosen) -> io::Result<TcpStream> {
+        to.upstream.dial().await
+    }
+
+    async fn deliver(
+        &self,
+        _: &Chosen,
+        stream: TcpStream,
+        permits: &Permits,
+    ) -> Result<TcpStream, Miss> {
+        permits.take().map(|()| stream)
+    }
+
+    fn is_failure(_: &TcpStream) -> bool {
+        false
+    }
+}
+
+pub(crate) async fn serve(service: Arc<Service>, mut caller: Brittle) {
+    let Ok((_open, replica)) = forward(&service, &Dial).await else { return };
+    let mut replica = Brittle::new(replica);
+    if copy_bidirectional(&mut caller, &mut replica).await.is_err() {
+        caller.reset_at_close();
+        replica.reset_at_close();
+    }
+}

@@ -1,0 +1,242 @@
+//! The connections to one replica.
+
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::AsRawFd,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use http::{Request, Response};
+use http_body_util::Either;
+use hyper::{body::Incoming, client::conn::http1};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
+use tailbound_wire::Endpoint;
+use tokio::{
+    net::TcpStream,
+    sync::{Notify, Semaphore},
+    time::timeout,
+};
+
+use crate::{
+    Destination, folder,
+    forward::CONNECT_LIMIT,
+    http2,
+    outbound::Outbound,
+    ownership,
+    pool::{Pool, Sender},
+    socket::round_trip,
+    tape::Playback,
+};
+
+/// What one HTTP/2 stream may have waiting in the router.
+pub(crate) const STREAM_WINDOW: u32 = 256 << 10;
+/// What one HTTP/1 connection may have waiting in the router, which also bounds a head.
+pub(crate) const BUFFER_BYTES: usize = 128 << 10;
+/// The most fields in an HTTP/1 head.
+pub(crate) const MAX_HEADERS: usize = 256;
+/// How many connections to one replica are opened at a time. Each takes two descriptors meanwhile.
+pub(crate) const MAX_DIALS: usize = 32;
+/// Ends a quiet connection to a dead host after about 10 s.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(5))
+    .with_interval(Duration::from_secs(1))
+    .with_retries(5);
+
+/// Why a connection brought no answer.
+pub(crate) enum Unanswered {
+    /// It had closed while it was idle.
+    Closed,
+    /// None of the request was written.
+    Unwritten(String),
+    /// The replica says that it has not processed the request. That is routine when it retires a
+    /// connection that has served others.
+    Declined { why: String, is_routine: bool },
+    /// The replica may have the request.
+    Lost(String),
+}
+
+/// An answer's body.
+pub(crate) type Download = Either<Incoming, http2::Answer>;
+
+/// A connection, for the length of one request.
+pub(crate) enum Lease {
+    One(Sender),
+    /// The count of references is that of the open streams, and one more.
+    Two {
+        shared: Arc<http2::Connection>,
+        _claim: Option<http2::Claim>,
+    },
+}
+
+impl Lease {
+    pub async fn send(
+        &mut self,
+        request: Request<Playback>,
+    ) -> Result<Response<Download>, Unanswered> {
+        match self {
+            Self::One(sender) => match sender.requests.try_send_request(request).await {
+                Ok(answer) => Ok(answer.map(Either::Left)),
+                Err(error) if error.message().is_some() => Err(Unanswered::Closed),
+                Err(error) => {
+                    Err(Unanswered::Lost(format!("{:#}", anyhow::Error::new(error.into_error()))))
+                }
+            },
+            Self::Two { shared, .. } => Ok(shared.send(request).await?.map(Either::Right)),
+        }
+    }
+}
+
+pub(crate) struct Upstream {
+    pub endpoint: Endpoint,
+    owner: String,
+    priority: Option<u32>,
+    /// Where its host's router was found.
+    peer: OnceLock<SocketAddr>,
+    /// The quickest handshake with it, in nanoseconds, or `u64::MAX`.
+    round_trip: AtomicU64,
+    dials: Semaphore,
+    pool: Mutex<Pool>,
+    /// Told of each HTTP/1 answer that has come whole.
+    answered: Notify,
+    /// Locked while one is opened, so that a burst shares it.
+    shared: tokio::sync::Mutex<Vec<Arc<http2::Connection>>>,
+}
+
+impl Upstream {
+    pub fn new(to: &Destination, endpoint: Endpoint) -> Self {
+        let ((peer, pool, answered, shared), dials) =
+            (Default::default(), Semaphore::new(MAX_DIALS));
+        let (owner, round_trip) = (folder::owner(&to.job, endpoint.task), u64::MAX.into());
+        Self {
+            owner,
+            priority: to.priority,
+            endpoint,
+            peer,
+            round_trip,
+            dials,
+            pool,
+            answered,
+            shared,
+        }
+    }
+
+    /// The network's usual round trip to it.
+    pub fn round_trip(&self) -> Duration {
+        let nanos = self.round_trip.load(Relaxed);
+        Duration::from_nanos(if nanos == u64::MAX { 0 } else { nanos })
+    }
+
+    /// A new connection that surely leads to this task.
+    pub async fn dial(&self) -> io::Result<TcpStream> {
+        let Endpoint { address, port, router_port, .. } = &self.endpoint;
+        let _turn = self.dials.acquire().await;
+        let stream = TcpStream::connect((address.as_str(), *port)).await?;
+        let peer = SocketAddr::new(stream.peer_addr()?.ip(), *router_port);
+        ownership::confirm(peer, *port, &self.owner).await?;
+        self.peer.get_or_init(|| peer);
+        if let nanos @ 1.. = round_trip(stream.as_raw_fd()).as_nanos() as u64 {
+            self.round_trip.fetch_min(nanos, Relaxed);
+        }
+        stream.set_nodelay(true)?;
+        self.priority.map_or(Ok(()), |class| SockRef::from(&stream).set_priority(class))?;
+        SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+        Ok(stream)
+    }
+
+    /// Waits for a sign of life from the host, if there may be old connections to it.
+    pub async fn check_host(&self) -> io::Result<()> {
+        let Some(peer) = self.peer.get() else { return Ok(()) };
+        let confirm = async {
+            let _turn = self.dials.acquire().await;
+            ownership::confirm(*peer, self.endpoint.port, &self.owner).await
+        };
+        tokio::select! {
+            confirmed = Box::pin(confirm) => confirmed,
+            () = self.answered.notified() => Ok(()),
+        }
+    }
+
+    pub async fn lease_http1(self: &Arc<Self>, repeatable: bool) -> io::Result<Lease> {
+        let (turn, must_dial) = {
+            let mut pool = self.pool.lock();
+            match pool.take_idle(repeatable) {
+                Some(sender) => return Ok(Lease::One(sender)),
+                None => pool.wait(),
+            }
+        };
+        if must_dial {
+            tokio::spawn(self.clone().supply_pool());
+        }
+        turn.await.map_err(io::Error::other)?.map(Lease::One)
+    }
+
+    async fn supply_pool(self: Arc<Self>) {
+        loop {
+            let outcome = timeout(CONNECT_LIMIT, self.open_http1()).await;
+            if !self.pool.lock().handle_dial(outcome.ok()) {
+                return;
+            }
+        }
+    }
+
+    async fn open_http1(&self) -> io::Result<Sender> {
+        let (stream, mut builder) = (Outbound::new(self.dial().await?), http1::Builder::new());
+        builder.max_buf_size(BUFFER_BYTES).max_headers(MAX_HEADERS);
+        let (requests, connection) =
+            builder.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        tokio::spawn(connection.with_upgrades());
+        Ok(Sender { requests, thread: std::thread::current().id() })
+    }
+
+    /// A request whose body could use up the window of a whole connection gets one to itself.
+    pub async fn lease_http2(&self, body_bytes: u64) -> io::Result<Lease> {
+        let is_large = body_bytes > http2::FIRST_WINDOW;
+        let lease = |it: &Arc<http2::Connection>| Lease::Two {
+            shared: it.clone(),
+            _claim: is_large.then(|| it.claim()),
+        };
+        let will_do = |it: &&Arc<http2::Connection>| {
+            let open = Arc::strong_count(it) - 1;
+            it.has_room(open) && (open == 0 || !is_large)
+        };
+        let mut shared = self.shared.lock().await;
+        shared.retain(|connection| connection.is_open());
+        if let Some(roomy) = shared.iter().find(will_do) {
+            return Ok(lease(roomy));
+        }
+        let stream = Outbound::new(Box::pin(self.dial()).await?);
+        let (connection, driver) = Box::pin(http2::Connection::open(stream)).await?;
+        tokio::spawn(async move { drop(driver.await) });
+        Ok(lease(shared.push_mut(Arc::new(connection))))
+    }
+
+    pub fn give_back(self: &Arc<Self>, lease: Lease) {
+        let Lease::One(mut sender) = lease else { return };
+        if sender.requests.is_ready() {
+            self.reuse(sender);
+        } else if !sender.requests.is_closed() {
+            let this = self.clone();
+            tokio::spawn(async move { sender.requests.ready().await.map(|()| this.reuse(sender)) });
+        }
+    }
+
+    fn reuse(&self, sender: Sender) {
+        self.pool.lock().give_back(sender);
+        self.answered.notify_waiters();
+    }
+
+    pub fn sweep(&self) {
+        self.pool.lock().sweep();
+        if let Ok(mut shared) = self.shared.try_lock() {
+            while shared.len() > 1 && shared.pop_if(|last| Arc::strong_count(last) == 1).is_some() {
+            }
+        }
+    }
+}

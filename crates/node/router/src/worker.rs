@@ -1,0 +1,156 @@
+//! Takes calls until it is retired, and then finishes those that it has.
+
+use std::{
+    io,
+    net::{self, IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::FutureExt;
+use rustix::process::{Resource, getrlimit};
+use socket2::{Domain, Socket, Type};
+use tailbound_model::Protocol;
+use tokio::{
+    net::{TcpListener, TcpStream, UdpSocket},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use crate::{
+    Folder, Threads, forward::CONNECT_LIMIT, http, peers, reports, socket::Brittle, table::Table,
+    tcp,
+};
+
+/// Calls wait here while no worker runs. The kernel lowers it to `somaxconn`.
+pub(crate) const BACKLOG: i32 = 65_535;
+/// How long to wait for a descriptor to come free.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// A router's two sockets, which have the same port number.
+#[derive(Debug)]
+pub struct Sockets {
+    pub(crate) calls: net::TcpListener,
+    pub(crate) questions: net::UdpSocket,
+}
+
+impl Sockets {
+    /// Takes calls on every loopback address, and other routers' questions on every address of the
+    /// family that they know this host by.
+    pub fn bind(port: u16, is_ipv6: bool) -> io::Result<Self> {
+        let calls = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        calls.set_reuse_address(true)?;
+        calls.bind_device(Some(b"lo"))?;
+        calls.bind(&SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)).into())?;
+        calls.listen(BACKLOG)?;
+        let calls = net::TcpListener::from(calls);
+        let any: IpAddr =
+            if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+        let questions = net::UdpSocket::bind((any, calls.local_addr()?.port()))?;
+        calls.set_nonblocking(true)?;
+        questions.set_nonblocking(true)?;
+        Ok(Self { calls, questions })
+    }
+
+    /// Their port.
+    pub fn port(&self) -> io::Result<u16> {
+        Ok(self.calls.local_addr()?.port())
+    }
+
+    /// The same sockets, for another worker.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { calls: self.calls.try_clone()?, questions: self.questions.try_clone()? })
+    }
+}
+
+/// One worker's time in service, and the connections that it must finish afterwards.
+#[derive(Clone, Default)]
+pub(crate) struct Shift {
+    end: CancellationToken,
+    connections: TaskTracker,
+}
+
+impl Shift {
+    pub fn spawn(&self, connection: impl Future<Output = ()> + Send + 'static) {
+        self.connections.spawn(connection);
+    }
+
+    /// Ends it, and waits for its connections.
+    pub async fn finish(&self) {
+        self.end.cancel();
+        self.connections.close();
+        self.connections.wait().await;
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.end.is_cancelled()
+    }
+
+    pub async fn over(&self) {
+        self.end.cancelled().await;
+    }
+}
+
+/// Routes until `retire` is ready, which is first polled when the folder has been read. It then
+/// leaves the sockets to others, and returns when its last connection has closed.
+pub async fn serve(
+    sockets: Sockets,
+    folder: Folder,
+    threads: Threads,
+    retire: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let (table, shift) = (Arc::new(Table::load(folder.clone())?), Shift::default());
+    let calls = TcpListener::from_std(sockets.calls)?;
+    let questions = UdpSocket::from_std(sockets.questions)?;
+    let work = async {
+        tokio::select! {
+            () = accept(calls, threads, &table, &shift) => {}
+            () = peers::answer(questions, folder) => {}
+            () = retire => {}
+        }
+        shift.finish().await;
+    };
+    tokio::select! {
+        failed = table.follow() => failed,
+        () = reports::send_during(work, &table) => Ok(()),
+    }
+}
+
+/// Callers get a third of the descriptors, which leaves each a connection to a replica and a spare.
+/// Further ones wait at the socket.
+async fn accept(calls: TcpListener, threads: Threads, table: &Arc<Table>, shift: &Shift) {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+    let places = Arc::new(Semaphore::new(descriptors as usize / 3));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let Ok(caller) = next_caller(&calls).await.0.into_std() else { continue };
+        let (call, thread) = (take_call(caller, table.clone(), shift.clone()), threads.emptiest());
+        let held = (place, thread.clone());
+        shift.connections.spawn_on(call.map(|()| drop(held)), &thread);
+    }
+}
+
+pub(crate) async fn next_caller(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(caller) => return caller,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a call");
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn take_call(caller: net::TcpStream, table: Arc<Table>, shift: Shift) {
+    let Ok(caller) = TcpStream::from_std(caller) else { return };
+    let dialled = caller.set_nodelay(true).and_then(|()| caller.local_addr());
+    let Ok(SocketAddr::V4(dialled)) = dialled else { return };
+    let caller = Brittle::new(caller);
+    let Some(service) = table.service(*dialled.ip()) else { return };
+    let Ok(manner) = timeout(CONNECT_LIMIT, service.manner()).await else { return };
+    match manner.protocol {
+        Protocol::Tcp => tcp::serve(service, caller).await,
+        Protocol::Http | Protocol::Grpc => http::serve(service, caller, shift).await,
+    }
+}

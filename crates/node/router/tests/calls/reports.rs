@@ -1,0 +1,124 @@
+//! What a router tells its host of the requests that it has carried.
+
+use std::{future::pending, time::Duration};
+
+use http::Response;
+use http_body_util::BodyExt;
+use tailbound_model::{JobId, Protocol, Quantile, SpanFilter, Target, TaskId};
+use tailbound_router::collect_reports;
+use tailbound_routing::RouterReport;
+use tailbound_sketch::Summary;
+use tailbound_transport::clock;
+use tailbound_wire::Reach;
+use tokio::{sync::mpsc, time::timeout};
+
+use crate::rig::{Rig, channel, text};
+
+const TARGET: Target = Target { quantile: Quantile::P99, latency: Duration::from_millis(400) };
+
+fn rig(protocol: Protocol) -> Rig {
+    let mut rig = Rig::new(protocol);
+    (rig.callee.job, rig.callee.targets) = (Some(JobId(7)), vec![TARGET]);
+    rig.callee.counted = Some(SpanFilter { exclude: vec!["/poll".into()], ..Default::default() });
+    rig.publish();
+    rig
+}
+
+/// Stands for the agent.
+struct Host {
+    reports: mpsc::UnboundedReceiver<RouterReport>,
+    requests: Summary,
+    failing: Vec<TaskId>,
+}
+
+impl Host {
+    fn start(rig: &Rig) -> Self {
+        let (folder, (sender, reports)) = (rig.folder.clone(), mpsc::unbounded_channel());
+        let take = move |_, report: Option<_>| _ = report.map(|report| sender.send(report).ok());
+        tokio::spawn(async move { collect_reports(&folder, take).await });
+        Self { reports, requests: Summary::default(), failing: Vec::new() }
+    }
+
+    /// Takes reports until they cover so many seconds from now, and gives all requests so far, the
+    /// failed ones and the misses.
+    async fn counts_after(&mut self, seconds: u64) -> [u64; 3] {
+        let end = clock::now() + Duration::from_secs(seconds);
+        loop {
+            let report = self.reports.recv().await.unwrap();
+            report.windows.iter().for_each(|(.., requests)| self.requests.merge(requests));
+            let failing =
+                report.calls.replicas.iter().filter(|it| it.1.named[0].reach == Reach::Failing);
+            self.failing.extend(failing.map(|(task, _)| task));
+            if report.through > end {
+                let missed = self.requests.tally(TARGET).map_or(0, |tally| tally.missed);
+                return [self.requests.count(), self.requests.errors(), missed];
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_request_counts_once_however_it_ends_and_waits_for_an_agent_that_is_away() {
+    let mut rig = rig(Protocol::Http);
+    let caller = rig.caller(false);
+    assert_eq!(caller.call("GET", "/", "").await.0, 503);
+    rig.named("sound").await;
+    rig.replica(|_| async { None }).await;
+    let mut refused = 1;
+    while caller.call("GET", "/", "").await.0 == 503 {
+        refused += 1;
+    }
+    for _ in 0..20 {
+        assert_eq!(caller.call("GET", "/", "").await.1, "sound");
+    }
+    assert_eq!(Host::start(&rig).counts_after(0).await[..2], [21 + refused, refused]);
+}
+
+#[tokio::test]
+async fn a_replica_is_failing_while_a_request_is_overdue_and_the_request_fails_when_left() {
+    let mut rig = rig(Protocol::Http);
+    rig.replica(|_| pending()).await;
+    let (caller, mut host) = (rig.caller(false), Host::start(&rig));
+    let overdue = async {
+        while host.failing.is_empty() {
+            assert_eq!(host.counts_after(0).await, [0; 3]);
+        }
+    };
+    tokio::select! {
+        answer = caller.call("POST", "/", "") => panic!("{answer:?}"),
+        reported = timeout(Duration::from_secs(20), overdue) => reported.unwrap(),
+    }
+    assert_eq!(host.counts_after(1).await, [1; 3]);
+}
+
+#[tokio::test]
+async fn neither_a_long_poll_nor_a_slow_upload_tells_against_the_service() {
+    let mut rig = rig(Protocol::Http);
+    rig.replica(async |request| {
+        if request.uri().path() == "/poll" {
+            pending::<()>().await;
+        }
+        request.into_body().collect().await.ok().map(|_| Response::new(text("read")))
+    })
+    .await;
+    let (caller, mut host, (upload, body)) = (rig.caller(false), Host::start(&rig), channel());
+    let held_back = async {
+        host.counts_after(1).await;
+        drop(upload);
+    };
+    tokio::select! {
+        answer = caller.call("POST", "/poll", "") => panic!("{answer:?}"),
+        _ = async { tokio::join!(caller.send(caller.to("POST", "/"), body), held_back) } => {}
+    }
+    assert_eq!((host.counts_after(1).await, host.failing), ([1, 0, 0], vec![]));
+}
+
+#[tokio::test]
+async fn a_tcp_connection_counts_once_and_is_held_to_no_target() {
+    let mut rig = rig(Protocol::Tcp);
+    rig.named("one").await;
+    let mut host = Host::start(&rig);
+    assert!(rig.exchange("GET / HTTP/1.0\r\n\r\n").await.ends_with("one"));
+    assert_eq!(host.counts_after(1).await, [1, 0, 0]);
+    assert_eq!(host.requests.tally(TARGET).unwrap().judged, 0);
+}

@@ -1,0 +1,98 @@
+//! The dry run of submitting one job, or several in a row.
+
+use std::sync::Arc;
+
+use axum::{Extension, extract::State, response::Response};
+use schemars::JsonSchema;
+use serde::Deserialize;
+use serde_json::Value;
+use tailbound_api::{Displaced, FieldChange, Plan, Plans};
+use tailbound_ledger::{Draft, Ledger, Outcome, Receipt};
+use tailbound_model::JobSpec;
+use tailbound_planner::{Planner, Request, Tenure};
+use tailbound_transport::clock;
+
+use super::{
+    JobFile,
+    changes::{JobBody, read_job},
+    gateways::check_new_routes,
+};
+use crate::{
+    http::{ApiError, ApiResult, Cleared, Input, json_aside},
+    replica::Replica,
+    views,
+};
+
+/// The body of `POST /v1/plan`.
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct JobFiles {
+    /// In the order in which they would be submitted. Each needs its `name`.
+    #[schemars(with = "Vec<JobFile>")]
+    jobs: Vec<Value>,
+}
+
+pub async fn one(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    JobBody(spec): JobBody,
+) -> ApiResult<Response> {
+    json_aside(move || rehearse(&replica, &mut throwaway(&ledger), spec)).await
+}
+
+pub async fn several(
+    State(replica): State<Arc<Replica>>,
+    Extension(Cleared { ledger, scope, deadline, .. }): Extension<Cleared>,
+    Input(JobFiles { jobs }): Input<JobFiles>,
+) -> ApiResult<Response> {
+    json_aside(move || {
+        let mut draft = throwaway(&ledger);
+        let plans = jobs.iter().map(|job| {
+            // A small body can name many huge jobs, and this work would outlast its client.
+            if !deadline.elapsed().is_zero() {
+                return Err(ApiError::busy("these jobs took too long to plan; send fewer at once"));
+            }
+            let name = job["name"].as_str().unwrap_or_default().parse();
+            let name = name.map_err(|cause| ApiError::invalid("name", cause))?;
+            rehearse(&replica, &mut draft, read_job(&scope, &name, job.to_string().as_bytes())?)
+        });
+        Ok(Plans { plans: plans.collect::<ApiResult<_>>()? })
+    })
+    .await
+}
+
+fn throwaway(ledger: &Ledger) -> Draft {
+    Tenure::begin(ledger, clock::now()).draft(ledger.clone(), clock::now(), clock::wall())
+}
+
+/// Admits the job on `draft`, where it then holds its room, its quota and its routes.
+fn rehearse(replica: &Replica, draft: &mut Draft, spec: Arc<JobSpec>) -> ApiResult<Plan> {
+    let before = super::with_record(draft.ledger().clone().into(), &spec.name);
+    check_new_routes(&before, &spec)?;
+    let present = before.job_named(spec.name.as_str()).filter(|job| job.is_kept_by(&spec));
+    let diff = tailbound_jobfile::diff(present.map(|job| job.spec()), &spec).into_iter();
+    let mut plan = Plan {
+        version: present.filter(|job| !job.stopped).map_or(0, |job| job.current.version.into()),
+        diff: diff.map(|it| FieldChange { field: it.field, from: it.old, to: it.new }).collect(),
+        placements: Vec::new(),
+        displaced: Vec::new(),
+        refusal: None,
+    };
+    let command = replica.measurements.survey(draft.ledger(), |survey| {
+        Planner::new(rand::random()).admit(survey, &Request::Submit { spec }, None, None)
+    });
+    match draft.push(command) {
+        Outcome::Accepted(Receipt { mut placements, displaced, .. }) => {
+            placements
+                .retain(|placed| present.is_none_or(|job| !job.live.contains_key(&placed.task)));
+            plan.placements = placements.into_iter().map(views::placement).collect();
+            let displaced = displaced.into_iter();
+            plan.displaced = displaced
+                .map(|it| Displaced { job: it.job, task: it.task, host: it.host })
+                .collect();
+        }
+        Outcome::Refused(refusal) => plan.refusal = Some(*ApiError::from(refusal).error),
+        Outcome::Conflict(conflict) => return Err(ApiError::internal(conflict)),
+    }
+    Ok(plan)
+}

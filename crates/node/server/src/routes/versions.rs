@@ -1,0 +1,123 @@
+//! `GET /v1/jobs/NAME/history`, and how the newest version's rollout stands.
+
+use std::collections::BTreeMap;
+
+use axum::{Extension, response::Response};
+use tailbound_api::{self as api, JobVersion, VersionCause, VersionState};
+use tailbound_ledger::{Cause, Job, Ledger, Rollout, Served};
+use tailbound_model::JobKey;
+use tailbound_planner::{CanaryState, Survey};
+
+use super::{find_job, with_record};
+use crate::http::{ApiResult, Cleared, Name, json_aside};
+
+pub async fn history(
+    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Name(name): Name<JobKey>,
+) -> ApiResult<Response> {
+    json_aside(move || {
+        let ledger = with_record(ledger, &name);
+        Ok(api::History { versions: versions(&ledger, find_job(&ledger, &name)?), job: name })
+    })
+    .await
+}
+
+fn versions(ledger: &Ledger, job: &Job) -> Vec<JobVersion> {
+    let kept = job.good.iter().chain([&job.current]).map(|it| it.version);
+    let known = job.notes.iter().map(|it| it.version).chain(kept);
+    let mut tasks = BTreeMap::from_iter(known.map(|version| (version, 0)));
+    for (task, _) in ledger.tasks_of(job) {
+        *tasks.entry(job.version_of(task)).or_default() += 1;
+    }
+    tasks.into_iter().rev().map(|(number, tasks)| version(job, number, tasks)).collect()
+}
+
+fn version(job: &Job, number: u32, tasks: u32) -> JobVersion {
+    let note = job.notes.iter().find(|it| it.version == number);
+    let state = match job.rollout {
+        _ if number != job.current.version => match note.map(|it| it.rollout) {
+            None | Some(Rollout::Complete) => VersionState::Superseded,
+            Some(Rollout::Rolling | Rollout::RollingBack) => VersionState::Abandoned,
+            Some(Rollout::Failed) => VersionState::Failed,
+        },
+        Rollout::Failed => VersionState::Failed,
+        _ if job.stopped => VersionState::Stopped,
+        _ if job.canary.is_some() => VersionState::Canary,
+        Rollout::Rolling | Rollout::RollingBack => VersionState::Deploying,
+        Rollout::Complete => VersionState::Current,
+    };
+    JobVersion {
+        version: number.into(),
+        time: note.map(|it| it.time.seconds()),
+        token: note.and_then(|it| it.by.as_deref()?.rsplit('/').next()).map(Into::into),
+        cause: note.map(|it| match it.cause {
+            Cause::Submit => VersionCause::Apply,
+            Cause::Scale => VersionCause::Scale,
+            Cause::Restart => VersionCause::Restart,
+            Cause::Rollback => VersionCause::Rollback,
+        }),
+        restores: note.and_then(|it| it.restores).map(Into::into),
+        changes: note.map(|it| it.changes.to_string()).unwrap_or_default(),
+        state,
+        reason: note.and_then(|it| it.failure.as_deref()).map(Into::into),
+        tasks,
+        restorable: !job.stopped && job.good.iter().any(|it| it.version == number),
+    }
+}
+
+/// While the version that undid a failed one is current, the failure is the news.
+pub fn rollout(survey: &Survey, job: &Job) -> api::Rollout {
+    let version = job.current.version;
+    if let Some(failed) = &job.failed_version
+        && (failed.version == version && job.rollout == Rollout::Failed
+            || job.undone_failure().is_some())
+    {
+        let obstacle = job.blocked.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
+        let (version, reason) = (failed.version.into(), Some(failed.reason.clone() + &obstacle));
+        return api::Rollout { version, state: api::RolloutState::Failed, reason, canary: None };
+    }
+    if let Some(stage) = canary_stage(survey, job) {
+        return stage;
+    }
+    let state = match job.rollout {
+        Rollout::Rolling | Rollout::RollingBack => api::RolloutState::InProgress,
+        Rollout::Complete => api::RolloutState::Complete,
+        Rollout::Failed => api::RolloutState::Failed,
+    };
+    api::Rollout { version: version.into(), state, reason: job.blocked.clone(), canary: None }
+}
+
+fn canary_stage(survey: &Survey, job: &Job) -> Option<api::Rollout> {
+    let (stage, verdict, name) = (job.canary.as_ref()?, survey.canary_verdict(job)?, job.name());
+    let hold = job.spec().canary.and_then(|it| it.hold);
+    let is_paused = verdict.state == CanaryState::Unjudged
+        || verdict.state == CanaryState::Good && hold.is_none();
+    let advice =
+        is_paused.then(|| format!("run `tailbound promote {name}` or `tailbound rollback {name}`"));
+    // A pause may last for hours, so its text stays the same. The figures are in `canary`.
+    let reason = match verdict.state {
+        CanaryState::Good if is_paused => "the canary did well, and waits for you".into(),
+        _ => verdict.reason,
+    };
+    let clauses = [Some(reason), job.blocked.clone(), advice];
+    let figures = |version: u32, it: Served| api::VersionFigures {
+        version: version.into(),
+        requests: it.requests,
+        failed: it.failed,
+        late: it.missed - it.failed,
+        tail: it.tail(),
+    };
+    Some(api::Rollout {
+        version: job.current.version.into(),
+        state: if is_paused { api::RolloutState::Paused } else { api::RolloutState::InProgress },
+        reason: Some(Vec::from_iter(clauses.into_iter().flatten()).join("; ")),
+        canary: Some(api::CanaryStatus {
+            replicas: stage.replicas,
+            hold_seconds: hold.map(|hold| hold.as_secs()),
+            held_seconds: stage.evidence.held_seconds,
+            compared_seconds: stage.evidence.total.seconds,
+            new: figures(job.current.version, stage.evidence.total.new),
+            old: figures(job.baseline()?.version, stage.evidence.total.old),
+        }),
+    })
+}

@@ -1,0 +1,162 @@
+//! `apply` and `run`, of one job or several.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tailbound_client::{
+    Client, Error,
+    api::{self, Applied, RunQuery},
+};
+use tailbound_model::{JobKey, JobRef};
+
+use super::{Session, Waiting, Writing, advice, changes, wait};
+use crate::{
+    failure::{Exit, Failure, Outcome},
+    job_set::{JobFile, JobSet},
+    terminal::{BOLD, Text, say_json},
+};
+
+#[derive(Clone, Copy)]
+pub enum Verb {
+    Apply { if_version: Option<u64> },
+    Run,
+}
+
+/// What `--json` prints for a folder or several files.
+#[derive(Serialize)]
+pub struct Answers<'a, T> {
+    pub jobs: Vec<Named<'a, T>>,
+    /// Why the rest are missing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<&'a api::Error>,
+}
+
+#[derive(Serialize)]
+pub struct Named<'a, T> {
+    pub name: &'a JobRef,
+    #[serde(flatten)]
+    pub answer: &'a T,
+}
+
+/// Prints the `--json` of a command, and of the `failure` that cut it short.
+pub fn print_json<T: Serialize>(
+    set: &JobSet,
+    answers: &[(&JobFile, T)],
+    failure: Option<&Failure>,
+) {
+    if set.is_several() {
+        let jobs = answers.iter().map(|(job, answer)| Named { name: &job.name, answer }).collect();
+        say_json(&Answers { jobs, error: failure.map(|it| &*it.error) });
+    } else if let [(_, answer)] = answers {
+        say_json(answer);
+    }
+}
+
+pub async fn run(verb: Verb, set: JobSet, waiting: Waiting, writing: Writing) -> Outcome {
+    let jobs = set.read()?;
+    check(verb, &jobs)?;
+    let session = writing.connect()?;
+    let (mut done, mut runs, mut failure) = (Vec::new(), BTreeMap::new(), None);
+    let key = writing.key_or_new();
+    for job in &jobs {
+        // Each write has a key of its own, and the command's key stands for them all.
+        let own_key = if set.is_several() { format!("{key} {}", job.name) } else { key.clone() };
+        let client = writing.keyed(&session.client, own_key).in_team(job.name.team());
+        match send(&client, verb, job, set.has_variables(), &runs).await {
+            Ok(applied) => {
+                tell(&session, verb, &job.name, &applied);
+                runs.extend(applied.run.map(|run| (job.spec.name.clone(), run)));
+                done.push((job, applied));
+            }
+            Err(Error::Unknown { cause, .. }) => {
+                failure = Some(Error::Unknown { key: key.clone(), cause })
+            }
+            Err(error) => failure = Some(error),
+        }
+        if failure.is_some() {
+            break;
+        }
+    }
+    let failure = failure.map(|error| with_the_rest(error.into(), &jobs[done.len()..], &set));
+    if session.json {
+        print_json(&set, &done, failure.as_ref());
+    }
+    failure.map_or(Ok(()), Err)?;
+    advice::give(&session.client, &done).await;
+    waiting.then(await_all(&session, verb, &done)).await
+}
+
+/// Refuses what would otherwise stop the command halfway.
+fn check(verb: Verb, jobs: &[JobFile]) -> Outcome {
+    let service = jobs.iter().find(|job| !job.spec.shape.is_batch());
+    match (verb, service) {
+        _ if jobs.len() < 2 => Ok(()),
+        (Verb::Apply { if_version: Some(_) }, _) => {
+            Err(Failure::bad_input("--if-version is about one job; give a single file"))
+        }
+        (Verb::Run, Some(JobFile { path, .. })) => Err(Failure::bad_input(format!(
+            "{} is a service, and only a batch job can be run; use `apply`",
+            path.display()
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// `runs` are those that this command has started so far.
+async fn send(
+    client: &Client,
+    verb: Verb,
+    JobFile { spec, .. }: &JobFile,
+    has_variables: bool,
+    runs: &BTreeMap<JobKey, u32>,
+) -> Result<Applied, Error> {
+    match verb {
+        Verb::Apply { if_version } => client.apply(spec, if_version).await,
+        Verb::Run => {
+            let own = spec
+                .predecessors()
+                .filter_map(|job| Some(format!("{}:{}", job.name(), runs.get(&job)?)));
+            let after = own.reduce(|list, next| format!("{list},{next}"));
+            client.run(spec, RunQuery { alongside: has_variables.then_some(true), after }).await
+        }
+    }
+}
+
+fn tell(session: &Session, verb: Verb, job: &JobRef, applied: &Applied) {
+    match verb {
+        Verb::Apply { .. } => changes::tell(session, job, applied),
+        Verb::Run => {
+            let what = format!(
+                "Queued a run of {job} version {}{}",
+                applied.version,
+                changes::run_id(applied)
+            );
+            session.remark(session.receipt(Text::styled(BOLD, what)));
+        }
+    }
+}
+
+/// Names the job that failed, which is the first of the `rest`, and those that were not tried.
+fn with_the_rest(mut failure: Failure, rest: &[JobFile], set: &JobSet) -> Failure {
+    if let (true, [failed, untried @ ..]) = (set.is_several(), rest) {
+        failure.error.message.insert_str(0, &format!("{}: ", failed.path.display()));
+        if !untried.is_empty() {
+            let names = changes::tally(untried.iter().map(|job| job.name.as_str()));
+            failure.error.message += &format!("\nThe jobs after it were not submitted: {names}");
+        }
+    }
+    failure
+}
+
+async fn await_all(session: &Session, verb: Verb, done: &[(&JobFile, Applied)]) -> Outcome {
+    let mut failures = Vec::new();
+    for (job, applied) in done {
+        let lives = matches!(verb, Verb::Apply { .. }).then(Default::default);
+        failures.extend(wait::for_applied(session, &job.name, applied, lives).await.err());
+        // The cluster is out of reach, or was restored.
+        if failures.last().is_some_and(|failure| failure.exit == Exit::Unknown) {
+            break;
+        }
+    }
+    Failure::of_all(failures)
+}

@@ -1,0 +1,77 @@
+//! What a server has shown of the history outlives a power cut. This needs root, a loop device and mkfs.ext4.
+
+use std::{collections::BTreeMap, fs, process::Command, time::Duration};
+
+use tailbound_client::{
+    Error,
+    api::{LatencyQuery, ReportQuery},
+};
+use tailbound_devcluster::{Cluster, Config};
+use tailbound_transport::clock;
+
+use crate::{
+    common::{self, eventually},
+    containers::{run, support::Scratch},
+    power_cut::Disk,
+};
+
+const SERVER: &str = "server-1";
+
+async fn counts(cluster: &Cluster, from: f64) -> Result<BTreeMap<u64, u64>, Error> {
+    let query = LatencyQuery { from: Some(from), ..LatencyQuery::default() };
+    let windows = cluster.client().latency("web", query).await?;
+    Ok(windows.iter().filter(|it| it.count > 0).map(|it| (it.start, it.count)).collect())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_whose_disk_is_full_shows_nothing_that_a_power_cut_takes_back() {
+    let scratch = Scratch::new();
+    let disk = Disk::of(&scratch, 400 << 20);
+    let config = Config { servers: 1, relays: 1, hosts: 0, hollow: 1, ..common::config() };
+    let mut cluster = common::start(config).await;
+    let job = "name = 'web'\ncommand = ['serve']\npromise = 'p99 < 25ms at 100 rps'";
+    common::submit(&cluster, job).await;
+    common::ready_tasks(&cluster, "web", 1).await;
+    let (folder, moved) = (cluster.node(SERVER).data_dir.clone(), disk.root.join("server"));
+    cluster.kill(SERVER).unwrap();
+    run(Command::new("mv").arg(&folder).arg(&moved));
+    std::os::unix::fs::symlink(&moved, &folder).unwrap();
+    rustix::fs::syncfs(fs::File::open(&moved).unwrap()).unwrap();
+    cluster.restart(SERVER).unwrap();
+    let from = clock::wall().seconds();
+    let first = async || counts(&cluster, from).await.ok().filter(|shown| shown.len() > 2);
+    let mut shown = eventually("some seconds", first).await;
+
+    // The log still has room, and the history leaves that to it.
+    let room = rustix::fs::statvfs(&disk.root).unwrap();
+    let filler = (room.f_bavail * room.f_frsize - (10 << 20)).to_string();
+    run(Command::new("fallocate").args(["-l", &filler]).arg(disk.root.join("filler")));
+    let (full_from, mut refusal) = (clock::wall().seconds(), None);
+    while refusal.is_none() && clock::wall().seconds() < full_from + 10.0 {
+        match counts(&cluster, from).await {
+            Ok(more) => shown = more,
+            Err(error) => refusal = Some(error.to_string()),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    let report = |provisional| ReportQuery { provisional, ..ReportQuery::default() };
+    let settled = cluster.client().report(report(None)).await;
+    let provisional = cluster.client().report(report(Some(true))).await;
+    let past = LatencyQuery { from: Some(from), to: Some(from + 1.0), ..LatencyQuery::default() };
+    let (past, status) =
+        (cluster.client().latency("web", past).await, cluster.client().job("web").await);
+
+    for node in Vec::from_iter(cluster.nodes().iter().map(|node| node.name.clone())) {
+        cluster.kill(&node).unwrap();
+    }
+    disk.cut_power();
+    let _unless_the_cut_took_it = fs::remove_file(disk.root.join("filler"));
+    cluster.restart(SERVER).unwrap();
+    let kept = eventually("the history", async || counts(&cluster, from).await.ok()).await;
+    shown.retain(|second, count| kept.get(second) < Some(count));
+    assert_eq!(shown, BTreeMap::new(), "these were shown, and have fallen");
+    assert!(refusal.unwrap().contains("its disk is full or stalled"));
+    assert!(matches!(settled, Err(Error::Unavailable(_))), "{settled:?}");
+    assert!(provisional.unwrap().provisional.unwrap().contains("its disk is full or stalled"));
+    assert!(past.is_ok() && status.is_ok(), "{past:?} {status:?}");
+}

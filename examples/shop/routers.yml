@@ -1,3 +1,0 @@
-http:
-  routers:
-    shop: { rule: "PathPrefix(`/key/`)", service: shop@http }

@@ -1,0 +1,176 @@
+# Journal
+
+Each essay records one design decision: the problem, the options with their numbers, and what failed. Models wrote them.
+An essay is true of the time when it was written, and a later one may replace it. [The manual](../README.md#documentation) describes the product as it is now.
+
+[bugs/](bugs) has a short record of each bug, named by its id. The [known issues](../docs/known-issues.md) say which are still open.
+
+## Timing requests
+
+- [What spans miss](blind-spot.md)
+- [Timing requests at the port](request-timing.md)
+- [One record for each request](request-record.md)
+- [One source counts a task's requests](one-source-for-requests.md)
+- [The latency sketch](sketch.md)
+- [Decoding OTLP: a hand scan, kept for its memory more than its speed](otlp-decoding.md)
+- [Coverage that neither overstates nor sticks](coverage-from-holes.md)
+
+## Carrying and keeping measurements
+
+- [Counting every span once, through relays that keep nothing](counting-once.md)
+- [Moving a thousand hosts to another relay](changing-relays.md)
+- [Overload must not feed itself](overload.md)
+- [What a host costs the hierarchy](cheaper-relays.md)
+- [50,000 hosts in one cell](fifty-thousand-hosts.md)
+- [Catching up after an overload](catching-up.md)
+- [An hour at 50,000 hosts](an-hour-at-fifty-thousand.md)
+- [Fleet time on a starved host](fleet-time.md)
+- [Latency history on disk](history-on-disk.md)
+- [Telemetry through a power cut](durable-telemetry.md)
+
+## Finding and throttling harmful work
+
+- [The host controller](controller.md)
+- [One estimator in place of the search's rules](estimator.md)
+- [Preventing harm from writers and streamers](prevention.md)
+- [One feedback loop on the host, which was not adopted](budget-loop.md)
+- [Finding harmful jobs by experiment](paired-trials.md)
+- [Meeting a new job at low speed](slow-start.md)
+- [Steady harm after the credit is spent](spent-credit.md)
+- [A service's own pauses](false-alarms.md)
+- [Stalls of whole hosts](stalls.md)
+- [Services with little slack](little-slack.md)
+- [Programs that the controller had not seen](unseen-programs.md)
+- [Protecting what a promise waits for](dependencies.md)
+- [When throttling is not enough, or does harm](headroom-and-locks.md)
+- [A neighbour that overruns its reservation](overruns.md)
+
+## The guaranteed throttle
+
+- [Knobs, and the floor](knobs.md)
+- [What the floor costs](floor-baseline.md)
+- [The floor, for a job that keeps to a rate](floor-for-steady-jobs.md)
+- [Bounding bytes that have no baseline](unmeasured-bytes.md)
+- [A floor that fails closed](floor-without-an-agent.md)
+
+## Admission and capacity
+
+- [Admitting on measurements](admission.md)
+- [One capacity model for each program](capacity-model.md)
+- [Load tests](load-tests.md)
+- [Sizing from a trickle](sizing-from-a-trickle.md)
+- [When declarations are wrong and there is no traffic](too-many-admitted.md)
+- [Holding with a host lost](lost-host.md)
+- [Scaling with traffic, and whose tail bars whom](autoscaling.md)
+- [A surge or a sick host during a rollout](surges-during-rollouts.md)
+- [A health record for each host](host-health.md)
+
+## Placing batch work
+
+- [Placing batch work once](placing-once.md)
+- [Moving batch work to where it does no harm](placement-by-harm.md)
+- [Placing batch work by each service's budget](placing-by-budget.md)
+- [Fair shares, backfilling and usage](fair-shares.md)
+- [Where a harmless task's time goes](crowded-hosts.md)
+
+## Deploys, endpoints and routing
+
+- [Reserving a rolling deploy](rolling-deploys.md)
+- [Canaries: which places run which version, and what counts as evidence](canaries.md)
+- [Where a rollback goes](rollback.md)
+- [The reconciler: changed jobs, stand-ins and one state machine](reconciler.md)
+- [Measuring recovery](recovery-measured.md)
+- [What is ready, and what is listed](readiness.md)
+- [Withdrawing a silent host's endpoints, and leaving a slow host](silent-endpoints.md)
+- [How long a replica serves after its endpoint is withdrawn](stopping-tasks.md)
+- [The router](router.md)
+- [Warning quiet callers of a stall](stall-warnings.md)
+- [What the router costs](router-cost.md)
+- [The router against its specifications](router-and-the-specifications.md)
+- [Judging a promise by its callers](callers.md)
+- [The gateway](gateway.md)
+
+## Hosts and tasks
+
+- [Tasks that outlive their agent](keeper.md)
+- [How a task gets into its cgroups](joining-cgroups.md)
+- [Containers inside the task's own cgroup](containers.md)
+- [Giving unchanged programs what Docker gives them](what-programs-expect.md)
+- [A host that works on a full disk](full-disks.md)
+- [Logs through a keeper's death and a power cut](durable-logs.md)
+
+## Volumes and restores
+
+- [Keeping stored data](volumes.md)
+- [Proving a copy, and distrusting a restore](verified-copies.md)
+
+## Consensus and stored state
+
+- [openraft on redb](consensus-library.md)
+- [The restart gate](restart-gate.md)
+- [Fixing the number of servers at founding](server-count.md)
+- [Where the budget is checked, and what the state is made of](ledger.md)
+- [Telling "refused" from "unknown" in the server](three-outcomes.md)
+- [What a client may say about a write](client-outcomes.md)
+- [Remembering ended jobs](job-records.md)
+- [Keeping a server's memory and disk flat](retention.md)
+- [Opening the data of 0.1.0](disk-format-2.md)
+- [Opening the data of disk format 2](disk-format-3.md)
+- [Numbered fields and rolling upgrades](numbered-fields.md)
+
+## Security
+
+- [Keeping teams apart, and their quotas](teams.md)
+- [Node trust: one authority in the ledger, and tokens that need no lookup](node-trust.md)
+- [Signed assignments, fixed labels and stalled readers](keeping-others-out.md)
+- [Taking a deleted secret off the disk](erasing-secrets.md)
+
+## Speed of the servers
+
+- [Where an admission's time goes](admission-latency.md)
+- [Planning a write before its turn](planning-ahead.md)
+- [A burst pays for each host that it touches](burst.md)
+- [One report in flight](one-report-in-flight.md)
+- [Pipelining the batch lane](batch-lane.md)
+- [Brief tasks wait on their hosts](brief-tasks.md)
+- [Reads that grew with the wrong thing](slow-reads.md)
+
+## Interfaces
+
+- [Files, runs and `exec`](shipping.md)
+- [Routes and tasks' use: kept on hosts, read on demand](routes.md)
+- [Reading job files](job-reader.md)
+- [A dashboard that cannot look fresh when it is not](dashboard-in-place.md)
+- [Local clusters and the demo](local-clusters.md)
+
+## Tests and benchmarks
+
+- [The simulator](simulator.md)
+- [The promise check](promise-check.md)
+- [How near the fault runs come to their bounds](fault-run-margins.md)
+- [The promise checker's last runs](promise-checker-runs.md)
+- [Checks that had been loosened](restored-checks.md)
+- [Running the tests side by side](test-runner.md)
+- [Judging the controller](judge.md)
+- [Judging the search on real programs](real-scenarios.md)
+- [The harvest benchmark](benchmark.md)
+- [The cell benchmark](cell-benchmark.md)
+- [A cell on one machine](local-cell.md)
+
+## Past measurements
+
+- [The baseline](baseline.md)
+- [Every must and aim after 0.1.0, with what was measured](musts-and-aims.md)
+- [The measurements of 0.1.0](measurements-of-0.1.0.md)
+- [Measurements after 0.1.0](measurements-after-0.1.0.md)
+- [Harvest before rations](harvest-before-rations.md)
+- [Harvest beside the earlier releases](harvest-measured.md)
+- [The measured build at scale](measured-at-scale.md)
+- [Forty million real spans a second](forty-million-spans.md)
+- [Forty million spans again: coverage returns, and overstates one second](forty-million-spans-again.md)
+- [What the fixes after c88506b cost in speed](cost-of-correctness-fixes.md)
+
+## Reviews and trials
+
+- [A fresh reading](review.md)
+- [New users' trials](new-user-trial.md)

@@ -1,0 +1,59 @@
+# The promise checker's last runs
+
+The [promise checker](../tests/checker/README.md) had never passed a whole run. A model that had written none of the product traced the three failures of its latest record, and then ran it on new seeds.
+These are all of those runs, each made once. They used debug builds, on six CPUs of a cgroup v1 machine whose other CPUs ran builds and fault runs.
+
+| Seed | Program | Servers | Faults | Result |
+|---|---|--:|--:|---|
+| 78420 | 9fe5ae23 | 3 | 122 | **Failed** `sick_hosts`, `turns` and `coverage_returns` |
+| 440427 | fd37d92c | 3 | 110 | **Failed** `batch`, `port_coverage`, `port_counts`, `restarts` and `stops` |
+| 903974 | 5d43452b, with the two fixes below | 3 | 119 | Passed |
+| 710737 | 411254b7 | 3 | 106 | **Failed** twice, and neither is traced. A rollback had not settled after 100 s, and one host still held its batch jobs 9 to 14 s after a breach had ended |
+
+No run got a 429, so the check of those judged nothing.
+
+## What broke
+
+These are from the first two runs.
+
+| Check | What it saw | Cause | Outcome |
+|---|---|---|---|
+| `sick_hosts` | One cut made a host sick | The product: [CK-17](bugs/CK-17.md) | Fixed in d1078707 |
+| `turns` | A rollout stopped a replica while only two of three were listed | The check. The third had run throughout, and its host was heard again 60 ms before the stop, between two reads | [Replaced](restored-checks.md#the-last-reading) |
+| `coverage_returns` | One second stayed below 1, with no agent away | The check. An agent was paused just after it had dated a second 12 s too early, and the manual doubts everything from the last second reported | Replaced |
+| `batch` | Three tasks were stopped and ran again, with no event | The product. They were standbys that had just started when their job lost room on the host. Only the other tasks' eviction was logged | Fixed in 4f44a097 |
+| `port_coverage` | One answer had 11 of 20 requests at a coverage of 1. Later ones said 0.67 | A task had started 2.1 s before its host lost power. The manual says that such a task is missed only from its third second, and the check did not know that. We did not trace why the second before it was doubted | Replaced |
+| `port_counts`, `restarts`, `stops` | A new agent counted from 4 s after its start, two restarts were 3 s late, and two SIGKILLs 6 and 7 s | By our reading, the machine | Left as they are, and the run counts as failed |
+
+The evidence for that last row is indirect. In the same seconds, agents of other hosts waited 1 to 3.5 s for a freeze or thaw, or the checker waited 3 s for killed servers to end.
+During the first of those stalls no task started on any host for 8 s, and one agent took 5 s to learn of its keeper's death.
+Seventeen kills of a node took over half a second in that run, against three in the run before and three in the one after.
+That fits [the kernel's lock on cgroup v1](joining-cgroups.md), which all the machine's tests shared. We took no kernel stacks.
+
+## Five servers
+
+Run 827267 came too late for changes to the code, so its checks stand as they were. We traced it from the record and by reading, and repeated nothing.
+
+| Check | What it saw | Cause |
+|---|---|---|
+| `port_coverage` | A second had 15 of 20 requests at a coverage of 1 | The product, CK-19. One host's agent had been dead in that second, and coverage said 0.67. All servers' clocks then stepped 12 s back, and another host reported the same date again. Its second report made up for the missing one. Three seconds stayed at 1 for good |
+| `endpoints` | One of three endpoints was withdrawn for 1.4 s, while a relay was paused for 3 s | The product, CK-20. Three hosts stayed with the paused relay. The leader had been cut off from all relays for 5 s, so hosts had been dialling in search of it, and their pauses between dials had grown. A silent host's endpoint may be withdrawn, but the manual says that it moves within a second |
+| `deploys` | A restart had one old replica left after 100 s | The check. No write was acknowledged for 42 of the last 70 s, in seven gaps. Old replicas stay for as long as such outages lasted, up to 20 s, and the longest calm was 16 s. The limit should count only time in which a rollout may go on |
+| `coverage_returns` | A complete second stayed at 0.5, 13 s after an agent's restart. The check allows 12 | Not traced |
+
+## A host that hears and is not heard
+
+In run 78420 a host stayed silent for 6.9 s after its cut had ended. The run's other cuts took 0.5 to 4.3 s.
+
+A host looks for another relay only while it gets no pulses. Both ends retransmit at doubling intervals, about 6.6 and 13.3 s into a cut.
+If the cut ends just after the host's attempt and just before the relay's, pulses return and the host keeps the connection. Its own data then waits for the next attempt.
+
+We checked this on a local cluster, by dropping packets of an agent's present connection for 8.2 s, twice for each row.
+
+| Dropped | Afterwards |
+|---|---|
+| Only the agent's data | It stayed unheard for 5 s more. Its socket showed a timeout of 6.5 s |
+| The relay's packets too | It had already moved, and was fresh |
+
+Relays end such a connection with `TCP_USER_TIMEOUT`, and giving hosts the same is one line. But that option also ends a connection whose peer is only slow to read,
+so all hosts of an overloaded relay might dial at once. We had no time to try that under overload, and the bug costs only time. It is a known issue, CK-18.

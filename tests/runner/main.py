@@ -1,0 +1,89 @@
+"""Builds once, and then runs the lints and tests side by side. See docs/testing.md."""
+
+import argparse
+import os
+import re
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import plan
+import pool
+from pool import Job, Outcome
+
+LANES = ["lint", "core", "cluster", "peers", "faults", "cgroup-v2", "known-bugs"]
+LOGS = plan.TARGET / "test-logs"
+# The thousands of tests that pass more quickly than this are only counted.
+NOTABLE_SECONDS = 1
+
+
+def choose(lanes: list[str], filters: list[str], public: Path) -> list[Job]:
+    def is_wanted(name: str) -> bool:
+        return not filters or any(re.search(pattern, name) for pattern in filters)
+
+    tests = [] if lanes == ["lint"] else plan.build()
+    jobs = [*plan.lints(), *plan.on_this_kernel(tests), plan.doc_tests()]
+    if "known-bugs" in lanes:
+        jobs += plan.known_bugs(public)
+    jobs = [job for job in jobs if job.lane in lanes and is_wanted(job.name)]
+    if "cgroup-v2" in lanes:
+        jobs += plan.on_cgroup_v2(tests, is_wanted)
+    return jobs
+
+
+def line(outcome: Outcome) -> str:
+    return f"{'FAIL' if outcome.failure else 'ok':4} {outcome.seconds:6.1f} s  {outcome.job.lane:10} {outcome.job.name}"
+
+
+def report(outcomes: list[Outcome], seconds: float) -> None:
+    failed = [outcome for outcome in outcomes if outcome.failure]
+    for outcome in failed:
+        print(f"\n======== {outcome.job.name}, on CPUs {outcome.cpus}: {outcome.failure}\n{outcome.log.read_text(errors='replace')}")
+    print(f"\n{'lane':10} {'jobs':>5} {'CPU s held':>11} {'longest s':>10}")
+    for lane in LANES:
+        if own := [outcome for outcome in outcomes if outcome.job.lane == lane]:
+            held = sum(it.seconds * len(it.cpus) for it in own)
+            print(f"{lane:10} {len(own):5} {held:11.0f} {max(it.seconds for it in own):10.0f}")
+    print(f"\nThat took {seconds:.0f} s on {len(os.sched_getaffinity(0))} CPUs. Each job's output is in {LOGS}.")
+    for outcome in failed:
+        print(f"{line(outcome)}: {outcome.failure}")
+    print(f"{len(outcomes) - len(failed)} passed, {len(failed)} failed")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="scripts/test", description=__doc__)
+    parser.add_argument("words", nargs="*", metavar="LANE|FILTER", help=f"lanes ({', '.join(LANES)}), and regular expressions for names")
+    parser.add_argument("--list", action="store_true", help="print the jobs, and run none")
+    parser.add_argument("--repeat", type=int, default=1, metavar="N", help="run each job N times, all of which must pass")
+    args = parser.parse_intermixed_args()
+    if os.geteuid() and not args.list:
+        parser.error("it needs root, to make network namespaces; `cargo test --workspace` does not")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with tempfile.TemporaryDirectory(prefix="tailbound-tests-") as public:
+        os.chmod(public, 0o755)
+        lanes = [lane for lane in LANES if lane in args.words] or LANES
+        jobs = choose(lanes, [word for word in args.words if word not in LANES], Path(public)) * args.repeat
+        if not jobs:
+            parser.error("nothing matches; --list prints the names")
+        if args.list:
+            print(*(f"{job.lane:10} {job.cpus} {job.name}" for job in jobs), sep="\n")
+            return 0
+        shutil.rmtree(LOGS, ignore_errors=True)
+        LOGS.mkdir(parents=True)
+        began, outcomes = time.monotonic(), []
+        for outcome in pool.run(jobs, LOGS):
+            outcomes.append(outcome)
+            if outcome.failure or outcome.seconds >= NOTABLE_SECONDS:
+                print(f"{len(outcomes):4}/{len(jobs)} {line(outcome)}", flush=True)
+    report(outcomes, time.monotonic() - began)
+    return int(any(outcome.failure for outcome in outcomes))
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except KeyboardInterrupt:
+        sys.exit(f"interrupted; the jobs' output so far is in {LOGS}")
