@@ -19,6 +19,7 @@ use crate::{
     machine::{self, Machine},
     member::ClusterId,
     raft_types::{LogId, SnapshotMeta, StoredMembership, Vote},
+    removals::Removals,
 };
 
 /// Where a new cluster's first membership stands.
@@ -68,7 +69,7 @@ pub fn restore<S: StateMachine>(
     amend: impl FnOnce(&mut S),
 ) -> Result<Applied<S>, StorageError> {
     let folder = Folder::lock(dir)?;
-    let Image { epoch, meta, mut state } = match &order.source {
+    let Image { epoch, meta, mut state, .. } = match &order.source {
         Source::Backup(path) => open_backup::<S>(path)?,
         Source::OwnData => salvage(folder.path(), folder.open_data()?)?,
     };
@@ -153,7 +154,8 @@ pub(crate) fn image<S>(version: Version, voters: Vec<Member>, state: S) -> Image
     let last_log_id = Some(LogId::new(Vote::new(0, 0).leader_id, version.index));
     let voters: BTreeMap<_, _> = voters.into_iter().map(|member| (member.id(), member)).collect();
     let last_membership = StoredMembership::new(last_log_id, voters.into());
-    Image { epoch: version.epoch, meta: SnapshotMeta { last_log_id, last_membership }, state }
+    let meta = SnapshotMeta { last_log_id, last_membership };
+    Image { epoch: version.epoch, meta, removals: Removals::default(), state }
 }
 
 fn salvage<S: StateMachine>(
@@ -182,5 +184,6 @@ fn salvage<S: StateMachine>(
         .map_err(StorageError::io(path))?
         .ok_or_else(|| StorageError::Empty(path.into()))?;
     let Applied { version, state } = applied.borrow().clone();
-    Ok(Image { epoch: version.epoch, meta: SnapshotMeta { last_log_id, last_membership }, state })
+    let meta = SnapshotMeta { last_log_id, last_membership };
+    Ok(Image { epoch: version.epoch, meta, removals: Removals::default(), state })
 }

@@ -23,6 +23,7 @@ mod peers;
 mod raft_types;
 mod reads;
 mod rejoin;
+mod removals;
 mod replica;
 mod session;
 mod status;

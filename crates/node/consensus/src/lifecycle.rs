@@ -59,7 +59,10 @@ pub(crate) async fn spawn<S: StateMachine>(
     let run = async move {
         let first = match open::<S>(&config, &replica, empty.as_ref()).await {
             Ok(first) => first,
-            Err(error) => return drop(report.send(Err(error))),
+            Err(error) => {
+                let _ = report.send(Err(error));
+                return None;
+            }
         };
         let Opened { listener, folder, session, machine, founded } = first;
         replica.set_session(Some(session.clone()));
@@ -70,13 +73,19 @@ pub(crate) async fn spawn<S: StateMachine>(
         stop.run_until_cancelled(sessions).await;
         let removed = replica.hold().filter(|hold| *hold == Hold::Removed);
         end_session(&replica, removed.unwrap_or(Hold::Stopped)).await;
+        Some((replica, folder))
     };
     let mut builder = runtime::Builder::new_multi_thread();
     let runtime =
         builder.worker_threads(WORKER_THREADS).thread_name("raft").enable_all().build()?;
     thread::Builder::new().name("raft-main".into()).spawn(move || {
-        runtime.block_on(run.instrument(span));
-        drop((runtime, alive));
+        let opened = runtime.block_on(run.instrument(span));
+        // The stop may have cut a session's opening or closing short. The folder's lock outlasts both.
+        drop(runtime);
+        if let Some((replica, _folder)) = opened {
+            replica.close_log();
+        }
+        drop(alive);
     })?;
     started.await.map_err(std::io::Error::other)??;
     Ok(running)

@@ -17,7 +17,9 @@ use crate::{
     disk::{Image, SnapshotData, Snapshots},
     raft_types::{
         COMMAND_MARK, Entry, LogId, Output, SnapshotMeta, StoredMembership, Types, entry_bytes,
+        position,
     },
+    removals::{self, Removals},
 };
 
 /// What the cluster replicates. It is cloned after every batch of entries, so cloning must be cheap.
@@ -74,9 +76,8 @@ pub(crate) trait Replicated: Send + Sync {
     fn publish(&self, version: Version);
     fn erased_at(&self) -> u64;
     fn duplicate(&self) -> Box<dyn Replicated>;
-    fn save(&self, to: &Snapshots, epoch: u64, meta: SnapshotMeta) -> io::Result<SnapshotData>;
-    /// Returns the snapshot's state and epoch.
-    fn load(&self, path: &Path, bytes: &[u8]) -> Result<(Box<dyn Replicated>, u64), StorageError>;
+    fn save(&self, to: &Snapshots, header: Image<()>) -> io::Result<SnapshotData>;
+    fn load(&self, path: &Path, bytes: &[u8]) -> Result<Image<Box<dyn Replicated>>, StorageError>;
 }
 
 #[derive(Clone)]
@@ -130,13 +131,13 @@ impl<S: StateMachine> Replicated for Watched<S> {
         Box::new(self.clone())
     }
 
-    fn save(&self, to: &Snapshots, epoch: u64, meta: SnapshotMeta) -> io::Result<SnapshotData> {
-        to.write(&Image { epoch, meta, state: &self.state })
+    fn save(&self, to: &Snapshots, header: Image<()>) -> io::Result<SnapshotData> {
+        to.write(&header.map(|()| &self.state))
     }
 
-    fn load(&self, path: &Path, bytes: &[u8]) -> Result<(Box<dyn Replicated>, u64), StorageError> {
-        let Image { epoch, state, .. } = Image::<S>::decode(path, bytes)?;
-        Ok((Box::new(Self { state, watchers: self.watchers.clone() }), epoch))
+    fn load(&self, path: &Path, bytes: &[u8]) -> Result<Image<Box<dyn Replicated>>, StorageError> {
+        let watchers = self.watchers.clone();
+        Ok(Image::decode(path, bytes)?.map(|state| Box::new(Self { state, watchers }) as _))
     }
 }
 
@@ -145,12 +146,26 @@ pub(crate) struct Machine {
     state: Box<dyn Replicated>,
     epoch: u64,
     meta: SnapshotMeta,
+    removals: Removals,
+    published_removals: watch::Sender<Removals>,
     snapshots: Arc<Snapshots>,
 }
 
 impl Machine {
     pub fn new(empty: Box<dyn Replicated>, snapshots: Arc<Snapshots>) -> Self {
-        Self { state: empty, epoch: 0, meta: SnapshotMeta::default(), snapshots }
+        Self {
+            state: empty,
+            epoch: 0,
+            meta: SnapshotMeta::default(),
+            removals: Removals::default(),
+            published_removals: watch::Sender::default(),
+            snapshots,
+        }
+    }
+
+    /// Follows the removals that it has applied.
+    pub fn removals(&self) -> watch::Receiver<Removals> {
+        self.published_removals.subscribe()
     }
 
     pub fn apply_entry(&mut self, entry: Entry) -> io::Result<Output> {
@@ -158,9 +173,14 @@ impl Machine {
         let (bytes, began) = (entry_bytes(&entry), Instant::now());
         let value = match entry.payload {
             EntryPayload::Blank => None,
-            EntryPayload::Normal(command) => {
-                Some(self.state.apply(entry.log_id.index, &command.0)?)
-            }
+            EntryPayload::Normal(command) => match removals::removed_by(&command) {
+                Some(server) => {
+                    self.removals.note(server, position(&entry.log_id));
+                    self.published_removals.send_replace(self.removals.clone());
+                    None
+                }
+                None => Some(self.state.apply(entry.log_id.index, &command.0)?),
+            },
             EntryPayload::Membership(membership) => {
                 self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
                 None
@@ -178,8 +198,14 @@ impl Machine {
     }
 
     fn duplicate(&self) -> Self {
-        let (meta, snapshots) = (self.meta.clone(), self.snapshots.clone());
-        Self { state: self.state.duplicate(), epoch: self.epoch, meta, snapshots }
+        Self {
+            state: self.state.duplicate(),
+            epoch: self.epoch,
+            meta: self.meta.clone(),
+            removals: self.removals.clone(),
+            published_removals: self.published_removals.clone(),
+            snapshots: self.snapshots.clone(),
+        }
     }
 }
 
@@ -226,13 +252,15 @@ impl RaftStateMachine<Types> for Machine {
         next.meta = meta.clone();
         *self = spawn_blocking(move || -> io::Result<_> {
             let bytes = next.snapshots.read(&data)?;
-            (next.state, next.epoch) = next.state.load(next.snapshots.path(), &bytes)?;
+            let image = next.state.load(next.snapshots.path(), &bytes)?;
+            (next.state, next.epoch, next.removals) = (image.state, image.epoch, image.removals);
             if next.snapshots.current().is_none_or(|(held, _)| held != next.meta) {
                 next.snapshots.write_copy(&next.meta, &bytes)?;
             }
             Ok(next)
         })
         .await??;
+        self.published_removals.send_replace(self.removals.clone());
         self.snapshots.note_covered();
         self.publish();
         Ok(())
@@ -247,9 +275,10 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Self { state, epoch, meta, snapshots } = self.duplicate();
+        let Self { state, epoch, meta, removals, snapshots, .. } = self.duplicate();
         spawn_blocking(move || {
-            Ok(Snapshot { snapshot: state.save(&snapshots, epoch, meta.clone())?, meta })
+            let header = Image { epoch, meta: meta.clone(), removals, state: () };
+            Ok(Snapshot { snapshot: state.save(&snapshots, header)?, meta })
         })
         .await?
     }

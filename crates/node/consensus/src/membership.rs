@@ -14,16 +14,17 @@ use std::{
 
 use openraft::{ChangeMembers, Instant as _, RaftMetrics, async_runtime::WatchReceiver};
 use serde::{Deserialize, Serialize};
-use tailbound_gate::ServerId;
+use tailbound_gate::{Position, ServerId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Member, ProposeError, Refusal,
+    disk::Record,
     member::server_id,
     peers::{self, Request, Response},
-    raft_types::{LogId, Raft, Types},
+    raft_types::{LogId, Raft, Types, write_outcome},
     reads::confirm_as_leader,
-    rejoin,
+    rejoin, removals,
     replica::Replica,
     session::Session,
 };
@@ -86,7 +87,8 @@ pub(crate) async fn keep_seat(replica: &Replica, raft: &Raft) {
         let Some(leader) = leader.or(now.state.is_leader().then(|| replica.me.clone())) else {
             continue;
         };
-        let request = Request::Seat { may_add: !replica.record.borrow().joined };
+        let Record { joined, applied_at, .. } = *replica.record.borrow();
+        let request = Request::Seat { applied_at: applied_at.filter(|_| !joined) };
         match peers::call_within(replica, &leader.peer_address, &request, SILENCE).await {
             // A leader that knows less than this server does is no witness of a removal.
             Ok(Response::Standing(Standing::Removed(by)))
@@ -111,18 +113,19 @@ pub(crate) async fn keep_seat(replica: &Replica, raft: &Raft) {
     }
 }
 
-/// The leader's next step towards seating `member`.
+/// The leader's next step towards seating `member`. It is added only if it has applied since its last removal.
 pub(crate) async fn seat(
     replica: &Replica,
     session: &Session,
     raft: &Raft,
     member: Member,
-    may_add: bool,
+    applied_at: Option<Position>,
 ) -> Standing {
     let id = member.id();
+    let may_add = || applied_at.is_some_and(|at| !session.removals.borrow().voids(id, at));
     // Roll calls wait for every learner, so none is listed or kept that they could not reach.
     let known = metrics(raft);
-    let is_applicant = may_add && known.membership_config.voter_ids().all(|voter| voter != id);
+    let is_applicant = may_add() && known.membership_config.voter_ids().all(|voter| voter != id);
     if is_applicant && !heard_within(&known, id, SILENCE) && !peers::answers(replica, &member).await
     {
         return Standing::Unreachable;
@@ -132,8 +135,8 @@ pub(crate) async fn seat(
     let Some(now) = settled(raft).await else { return Standing::Pending };
     let is_voter = now.membership_config.voter_ids().any(|voter| voter == id);
     let step = match now.membership_config.get_node(&id) {
-        None if !may_add => return Standing::Removed(*now.membership_config.log_id()),
-        Some(_) if !may_add && !is_voter => {
+        None if !may_add() => return Standing::Removed(*now.membership_config.log_id()),
+        Some(_) if !may_add() && !is_voter => {
             let _ = drop_learners(raft, [id].into()).await;
             return Standing::Pending;
         }
@@ -254,6 +257,7 @@ pub(crate) async fn remove(session: &Session, raft: &Raft, name: &str) -> Result
     }
     let mut voters: BTreeSet<_> = now.membership_config.voter_ids().collect();
     if !voters.remove(&id) {
+        log_removal(raft, name).await?;
         return drop_learners(raft, [id].into()).await;
     }
     if voters.is_empty() {
@@ -279,9 +283,16 @@ pub(crate) async fn remove(session: &Session, raft: &Raft, name: &str) -> Result
         hand_over(raft).await;
         return Err(Refusal::NotLeader.into());
     }
-    tracing::info!("removing {name}");
+    log_removal(raft, name).await?;
     change(raft, ChangeMembers::RemoveVoters([id].into())).await?;
     drop_learners(raft, [id].into()).await
+}
+
+/// Comes before the change, so that no later leader knows of the change and not of its reason.
+async fn log_removal(raft: &Raft, name: &str) -> Result<(), ProposeError> {
+    tracing::info!("removing {name}");
+    let logged = timeout(CHANGE_TIMEOUT, raft.client_write(removals::command(server_id(name))));
+    write_outcome(logged.await.map_err(|_| ProposeError::Unknown)?).map(drop)
 }
 
 /// Spares the cluster an election timeout when its leader is about to stop.

@@ -204,7 +204,10 @@ pub(crate) async fn pass_gate(
         }
     };
 
-    replica.record.send_modify(|record| record.cluster = cluster);
+    replica.record.send_modify(|record| {
+        record.cluster = cluster;
+        record.applied_at = Some(record.applied_at.map_or(pass.floor, |at| at.min(pass.floor)));
+    });
     if !session.is_alone_at(me, Some(pass.floor)) && replica.record.borrow().peers.is_empty() {
         replica.record.send_modify(|record| record.peers = replica.acquaintances());
     }

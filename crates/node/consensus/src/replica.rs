@@ -95,6 +95,12 @@ impl Replica {
         state.session = session;
     }
 
+    /// Releases the last session's log file.
+    pub fn close_log(&self) {
+        let log = self.state.lock().log.clone();
+        log.inspect(Log::close);
+    }
+
     /// The end of the log on the disk, even while the folder is closed.
     pub fn log_end(&self) -> Option<Position> {
         self.state.lock().log.as_ref()?.durable().as_ref().map(position)

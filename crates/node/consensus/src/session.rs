@@ -11,7 +11,7 @@ use std::{
 use openraft::{RaftState, SnapshotPolicy, StorageHelper, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tailbound_gate::{Answer, Gate, Position, ServerId};
-use tokio::task::spawn_blocking;
+use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::{
     Behind, Hold, Refusal, Status, StorageError,
@@ -20,6 +20,7 @@ use crate::{
     membership::{self, Applicants},
     peers::Network,
     raft_types::{LogId, Raft, StoredMembership, Types, ballot, position, roster},
+    removals::Removals,
     replica::Replica,
 };
 
@@ -42,6 +43,7 @@ pub(crate) struct Session {
     /// Set once the gate is open.
     pub raft: OnceLock<Raft>,
     pub applicants: tokio::sync::Mutex<Applicants>,
+    pub removals: watch::Receiver<Removals>,
     /// What the disk said when it was opened.
     at_start: Answer,
     committed_at_start: StoredMembership,
@@ -99,6 +101,7 @@ impl Session {
             gate: Mutex::default(),
             raft: OnceLock::new(),
             applicants: tokio::sync::Mutex::default(),
+            removals: machine.removals(),
             saved_record: record.into(),
             free_bytes: AtomicU64::new(0),
         };

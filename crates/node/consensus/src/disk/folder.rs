@@ -125,7 +125,8 @@ impl Folder {
                 return self.open();
             }
             Some(End::JoinInterrupted { leader }) => {
-                self.start_empty(REPLACED, &Record { peers: vec![leader], ..blank })?;
+                let applied_at = record.and_then(|record| record.applied_at);
+                self.start_empty(REPLACED, &Record { peers: vec![leader], applied_at, ..blank })?;
                 return self.open();
             }
             Some(End::Copy(_)) | None => {}

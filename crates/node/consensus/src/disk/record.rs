@@ -3,6 +3,7 @@
 use std::{fs, io, path::Path};
 
 use serde::{Deserialize, Serialize};
+use tailbound_gate::Position;
 
 use super::{FORMAT, sealed};
 use crate::{Member, StorageError, member::ClusterId};
@@ -30,6 +31,8 @@ pub(crate) struct Record {
     /// Whether it served alone under a release that took no notice of the servers that its settings
     /// name. They may then be servers that were only planned.
     pub served_despite_seeds: bool,
+    /// Where the cluster's log ended when this server first came to join. A later removal keeps it out.
+    pub applied_at: Option<Position>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

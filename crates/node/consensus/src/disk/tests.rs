@@ -1,6 +1,6 @@
 //! openraft's storage suite, and damage to every part of every file.
 
-use std::{fs, sync::Arc};
+use std::{fs, sync::Arc, time::Duration};
 
 use openraft::{
     EntryPayload, RaftLogReader,
@@ -44,6 +44,18 @@ impl StoreBuilder<Types, Log, Machine, TempDir> for Fresh {
 #[tokio::test]
 async fn passes_the_storage_suite_of_openraft() {
     Suite::test_all(Fresh).await.unwrap();
+}
+
+#[test]
+fn a_snapshot_is_due_at_40_mib_of_entries_that_took_no_time_and_not_before() {
+    let (_dir, folder) = founded();
+    let snapshots = folder.open_or_start_empty("a").unwrap().snapshots;
+    snapshots.note_applied((40 << 20) - 1, Duration::ZERO);
+    assert!(!snapshots.is_due());
+    snapshots.note_applied(1, Duration::ZERO);
+    assert!(snapshots.is_due());
+    snapshots.note_covered();
+    assert!(!snapshots.is_due());
 }
 
 pub(super) fn entry(term: u64, index: u64, bytes: usize) -> Entry {

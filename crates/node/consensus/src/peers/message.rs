@@ -36,7 +36,8 @@ pub(crate) enum Request {
     /// Carries the caller's vote, as read after its readers arrived.
     ReadIndex(Option<Vote>),
     Seat {
-        may_add: bool,
+        /// Where the log ended when the caller applied. `None` once it has had a seat.
+        applied_at: Option<Position>,
     },
     Remove(String),
     /// An operator's order that a server of an earlier epoch stop for good.

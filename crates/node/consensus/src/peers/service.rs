@@ -162,7 +162,7 @@ async fn respond(
         }
         // Whoever holds the entry that lets it in must know which process has the name.
         Request::Rejoin(_) if membership::has_moved(raft, caller) => {
-            membership::seat(replica, session, raft, caller.clone(), true).await;
+            membership::seat(replica, session, raft, caller.clone(), None).await;
             return Err("its new address comes first".into());
         }
         Request::Rejoin(_) => Response::Rejoined(position(
@@ -176,8 +176,8 @@ async fn respond(
             install(raft, vote, std::mem::take(snapshot).into()).await?
         }
         Request::ReadIndex(vote) => Response::ReadIndex(confirm_for(raft, caller.id(), vote).await),
-        Request::Seat { may_add } => Response::Standing(
-            membership::seat(replica, session, raft, caller.clone(), may_add).await,
+        Request::Seat { applied_at } => Response::Standing(
+            membership::seat(replica, session, raft, caller.clone(), applied_at).await,
         ),
         Request::Remove(name) => Response::Removal(membership::remove(session, raft, &name).await),
         Request::RollCall | Request::Supersede | Request::Append(_) => {

@@ -1,8 +1,8 @@
 //! Adding, moving, removing and replacing servers.
 
-use tailbound_consensus::{Hold, ProposeError, Refusal};
+use tailbound_consensus::{Hold, ProposeError, Refusal, Seat};
 
-use crate::harness::{Cluster, eventually, free_address, name};
+use crate::harness::{Cluster, Server, eventually, free_address, name};
 
 fn reason(outcome: Result<(), ProposeError>) -> String {
     match outcome {
@@ -104,4 +104,98 @@ async fn a_server_that_is_removed_as_soon_as_it_has_joined_stays_out() {
     cluster.running[&leader].remove(&name(follower)).await.unwrap();
     cluster.await_hold(follower, Hold::Removed).await;
     cluster.await_voters([leader]).await;
+}
+
+/// Starts `newcomer`, and returns as soon as `leader` lists it, which is before it votes.
+async fn list_as_learner(cluster: &mut Cluster, newcomer: usize, leader: usize) {
+    cluster.join(newcomer, leader).await;
+    let is_newcomer = |seat: &Seat| seat.member.name == name(newcomer);
+    let listed = async || cluster.running[&leader].members().into_iter().find(is_newcomer);
+    eventually("the newcomer is listed", listed).await;
+}
+
+#[tokio::test]
+async fn a_learner_that_is_removed_stays_out() {
+    let mut cluster = Cluster::of(1).await;
+    list_as_learner(&mut cluster, 1, 0).await;
+    cluster.running[&0].remove(&name(1)).await.unwrap();
+    cluster.await_hold(1, Hold::Removed).await;
+    cluster.await_voters([0]).await;
+}
+
+#[tokio::test]
+async fn a_learners_removal_outlasts_its_leader_and_the_log() {
+    let mut cluster = Cluster::of(3).await;
+    let [leader, second, third] = cluster.by_role().await;
+    list_as_learner(&mut cluster, 3, leader).await;
+    cluster.crash(3).await;
+    cluster.running[&leader].remove(&name(3)).await.unwrap();
+    cluster.await_voters(0..3).await;
+    for server in [second, third] {
+        cluster.running[&server].compact().await.unwrap();
+        cluster.crash(server).await;
+        cluster.start(server).await;
+        cluster.await_voters(0..3).await;
+    }
+    cluster.crash(leader).await;
+
+    cluster.join(3, second).await;
+    cluster.await_hold(3, Hold::Removed).await;
+    cluster.await_voters(0..3).await;
+
+    cluster.crash(3).await;
+    cluster.wipe(3);
+    cluster.join(3, second).await;
+    cluster.await_voters(0..4).await;
+}
+
+#[tokio::test]
+async fn a_learners_removal_outlasts_a_restart_of_the_only_voter() {
+    let mut cluster = Cluster::of(1).await;
+    list_as_learner(&mut cluster, 1, 0).await;
+    cluster.running[&0].remove(&name(1)).await.unwrap();
+    cluster.crash(1).await;
+    cluster.crash(0).await;
+    cluster.start(0).await;
+    cluster.write("alone").await;
+
+    cluster.join(1, 0).await;
+    cluster.start_again(1).await;
+    cluster.await_hold(1, Hold::Removed).await;
+    cluster.await_voters([0]).await;
+}
+
+#[tokio::test]
+async fn a_learner_that_was_dropped_for_its_silence_may_come_back() {
+    let mut cluster = Cluster::of(2).await;
+    let leader = cluster.leader().await;
+    list_as_learner(&mut cluster, 2, leader).await;
+    cluster.crash(2).await;
+    let all_vote =
+        async || cluster.running[&leader].members().iter().all(|it| it.voter).then_some(());
+    eventually("the learner is dropped", all_vote).await;
+    cluster.join(2, leader).await;
+    cluster.await_voters(0..3).await;
+}
+
+#[tokio::test]
+async fn a_server_that_is_stopped_while_it_leaves_releases_its_log() {
+    let mut cluster = Cluster::of(1).await;
+    for leaving in 1..8 {
+        cluster.join(leaving, 0).await;
+        cluster.await_voters([0, leaving]).await;
+        let server = cluster.running.remove(&leaving).unwrap();
+        // The moment is too short for a timer.
+        let stopper = tokio::task::spawn_blocking(move || {
+            let began = std::time::Instant::now();
+            while server.status().hold.is_none() {
+                assert!(began.elapsed().as_secs() < 60, "it never left");
+            }
+            futures::executor::block_on(server.shutdown());
+            server
+        });
+        cluster.running[&0].remove(&name(leaving)).await.unwrap();
+        let _stopped = stopper.await.unwrap();
+        Server::start(cluster.config(leaving)).await.unwrap().shutdown().await;
+    }
 }

@@ -108,12 +108,14 @@ async fn a_follower_that_missed_the_purged_log_gets_a_snapshot_in_pieces() {
 #[tokio::test]
 async fn a_growing_log_is_snapshotted_unasked() {
     let cluster = Cluster::of(1).await;
-    for letter in 'a'..='k' {
-        cluster.write(&letter.to_string().repeat(4 << 20)).await;
+    for writes in 1..=11 {
+        cluster.write(&char::from(b'a' + writes).to_string().repeat(4 << 20)).await;
+        // Slow applying can bring a snapshot forward, so only the part that none covers is certain.
+        let written = u64::from(writes) * (4 << 20);
+        let covered = || cluster.running[&0].status().snapshot_bytes;
+        let is_short = async || (written < covered() + (40 << 20)).then_some(());
+        eventually("a snapshot leaves less than 40 MiB of the log", is_short).await;
     }
-    let snapshotted =
-        async || (cluster.running[&0].status().snapshot_bytes >= 40 << 20).then_some(());
-    eventually("there is a snapshot", snapshotted).await;
 }
 
 #[tokio::test]
