@@ -23,7 +23,7 @@ use tailbound_devcluster::StopSignals;
 
 pub use crate::{
     check::Report,
-    local::{Network, isolate},
+    local::{HistoryFile, Network, isolate},
     record::Bystanders,
 };
 use crate::{history::Journal, record::Recorder, witness::Witness};

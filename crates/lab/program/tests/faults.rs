@@ -1,5 +1,7 @@
 //! Every fault once. It needs root, iproute2, nftables, e2fsprogs, libfaketime and Redis.
 
+mod fault_run;
+
 use std::{
     process::Command,
     sync::{Mutex, PoisonError},
@@ -26,10 +28,7 @@ fn lab(words: &str) -> String {
     // A run uses all of this process's CPUs. `scripts/test` gives each test a process and CPUs of its own.
     static CPUS: Mutex<()> = Mutex::new(());
     let _held = CPUS.lock().unwrap_or_else(PoisonError::into_inner);
-    let output = Command::new(PROGRAM).arg("lab").args(words.split(' ')).output().unwrap();
-    let [report, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
-    assert!(output.status.success(), "lab {words}\n{report}{errors}");
-    report.into_owned()
+    fault_run::lab(words)
 }
 
 fn run(number: usize) {

@@ -7,13 +7,13 @@ mod events;
 mod service;
 mod stage;
 
-use std::{env, fs, path::PathBuf, process::ExitCode, thread, time::Duration};
+use std::{env, path::PathBuf, process::ExitCode, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use events::Event;
 use stage::{Recovery, Stage, Times};
-use tailbound_chaos::Report;
+use tailbound_chaos::{HistoryFile, Report};
 
 /// The flags of `bench recovery`. It needs root, iproute2 and nftables.
 #[derive(Clone, Debug, clap::Args)]
@@ -109,14 +109,17 @@ fn trial(event: Event, program: PathBuf, options: &Options) -> Result<(Recovery,
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     runtime.block_on(async {
         let mut stage = Stage::start(scratch, event, program, Times { warm_up, limit }).await?;
-        if options.check {
-            let kept = options.keep.as_deref().unwrap_or(scratch);
-            fs::create_dir_all(kept).with_context(|| format!("creating {}", kept.display()))?;
-            stage.record(event, &kept.join(format!("{event}.jsonl")), options.seed).await?;
+        let history = HistoryFile::new(&event.to_string(), options.keep.as_deref())?;
+        let outcome = async {
+            if options.check {
+                stage.record(event, &history.path, options.seed).await?;
+            }
+            let recovery = event.stage(&mut stage).await?;
+            stage.log_decisions(event).await?;
+            Ok((recovery, stage.judge(recovery).await?))
         }
-        let recovery = event.stage(&mut stage).await?;
-        stage.log_decisions(event).await?;
-        Ok((recovery, stage.judge(recovery).await?))
+        .await;
+        history.keep().and(outcome)
     })
 }
 

@@ -79,17 +79,43 @@ pub fn isolate() -> Result<&'static Path> {
 pub fn run(options: &Options) -> Result<Vec<Record>> {
     isolate()?;
     clocks::mount()?;
-    let kept = options.keep.as_deref().unwrap_or(SCRATCH.as_ref());
-    fs::create_dir_all(kept).with_context(|| format!("creating {}", kept.display()))?;
-    let history = kept.join("history.jsonl");
-    block_on(async {
+    let history = HistoryFile::new("history", options.keep.as_deref())?;
+    let outcome = block_on(async {
         let mut signals = StopSignals::listen()?;
         tokio::select! {
-            outcome = conduct(options, Journal::create(&history)?) => outcome,
+            outcome = conduct(options, Journal::create(&history.path)?) => outcome,
             () = signals.received() => anyhow::bail!("interrupted"),
         }
-    })?;
-    history::read(&[history])
+    });
+    history.keep()?;
+    outcome?;
+    history::read(&[history.path])
+}
+
+/// A run's history. It is written in memory, since a wait for the disk would stall every client.
+pub struct HistoryFile {
+    /// Where it is written.
+    pub path: PathBuf,
+    kept: Option<PathBuf>,
+}
+
+impl HistoryFile {
+    /// Names a history, and makes the folder in which it is to be kept, if any.
+    pub fn new(name: &str, keep: Option<&Path>) -> Result<Self> {
+        if let Some(folder) = keep {
+            fs::create_dir_all(folder).with_context(|| format!("creating {}", folder.display()))?;
+        }
+        let file = format!("{name}.jsonl");
+        Ok(Self { path: scratch(&file).into(), kept: keep.map(|folder| folder.join(file)) })
+    }
+
+    /// Copies it to that folder.
+    pub fn keep(&self) -> Result<()> {
+        if let Some(kept) = &self.kept {
+            fs::copy(&self.path, kept).with_context(|| format!("writing {}", kept.display()))?;
+        }
+        Ok(())
+    }
 }
 
 /// Covered with a private file system for the run. libfaketime leaves its semaphores here too.
