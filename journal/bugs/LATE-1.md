@@ -14,5 +14,11 @@ none, since it may hold them already; it is fetched again when the peer's is ful
 It was seen to fail on the released code. With the fix, the same trial on real processes counted all 420 requests, and all 203 that failed
 in the partition.
 
-**Cost.** The file has one more table, under the same format. Such cells show after the next checkpoint. If that one write fails with an I/O
-error they are not written again, since it may have committed.
+**Cost.** The file has one more table, under the same format. Such cells show after the next checkpoint.
+
+**The remainder.** A write that met an I/O error was not repeated, since it may have committed, and late cells are added and not replaced. The next checkpoint then confirmed their deltas.
+Slices that had left memory since the last good write were lost the same way. A failed checkpoint is now kept and written again as it was, before the next.
+The archive skips the repeat if its header is on the disk already. That replaces the code that took apart a checkpoint for which there was no room.
+
+The test is `late_requests_count_once_after_a_failed_write_whether_or_not_it_had_committed`. Without the fix it kept 972 of 1,150 seconds, and those at half of their counts.
+The cost is one more write when the disk recovers. This remainder was not shown on real processes.

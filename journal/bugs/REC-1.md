@@ -22,3 +22,8 @@ time stays behind for hours, new minutes replace old ones of the same date. Up t
 
 **What went wrong on the way.** A review proposed setting the file aside after an hour. That would lose the weeks whenever a clock had been
 ahead for long, so it was not built. Two older tests expected the last rolled day to lose its seconds, and now look one day further back.
+
+**Still open.** Once a clock that stays behind reaches dates that were recorded before, its minutes replace those. The expected failure
+`a_clock_that_stays_behind_until_it_repeats_recorded_minutes_erases_none` loses all 600 such seconds. We weighed adding each new minute to the stored one, as a leap does, and did not build it.
+After a copy from a peer and a restart, the disk can also have minutes that are later than the memory's, and those hold the very same requests. They would count twice.
+A fix must first store which minutes a rewind left behind.

@@ -138,7 +138,12 @@ impl<'a> Tables<'a> {
     }
 
     pub fn apply(&mut self, checkpoint: &Checkpoint) -> Result<(), Error> {
-        let Checkpoint { header, slices, late, .. } = checkpoint;
+        let Checkpoint { header, slices, late, is_repeat, .. } = checkpoint;
+        let sealed = seal(&tailbound_codec::encode(header));
+        // The header names the deltas that the late cells came in, which must be added only once.
+        if *is_repeat && self.header.get(())?.is_some_and(|held| held.value() == sealed) {
+            return Ok(());
+        }
         for (tier, start, slice) in slices {
             if *tier == Tier::Minute && *start >= header.live_from {
                 // It is added up anew when its minutes have left memory.
@@ -161,7 +166,7 @@ impl<'a> Tables<'a> {
                 }
             }
         }
-        self.header.insert((), &seal(&tailbound_codec::encode(header))[..])?;
+        self.header.insert((), &sealed[..])?;
         Ok(())
     }
 

@@ -67,8 +67,19 @@ pub struct Checkpoint {
     pub header: Header,
     /// Whether `slices` holds all that is in memory, as after a copy.
     pub whole: bool,
+    /// Whether an attempt to write it has failed. That attempt may have committed all the same.
+    pub is_repeat: bool,
     /// Each replaces what is on disk.
     pub slices: Vec<(Tier, u64, Arc<Slice>)>,
     /// What has come for seconds and minutes that are on disk alone. It is added after `slices` are written.
     pub late: BTreeMap<(Tier, u64), BTreeMap<JobId, Stored>>,
+}
+
+impl Checkpoint {
+    /// Whether it changes any of these seconds.
+    pub(super) fn touches(&self, seconds: &Range<u64>) -> bool {
+        let replaced = self.slices.iter().map(|(tier, start, _)| (*tier, *start));
+        let mut all = replaced.chain(self.late.keys().copied());
+        all.any(|(tier, start)| overlap(&tier.seconds(start), seconds) > 0)
+    }
 }

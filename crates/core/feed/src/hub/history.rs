@@ -96,6 +96,8 @@ pub struct History {
     written: Option<Dedup>,
     /// Whether the last checkpoint was taken from this history, and not from one that a copy replaced.
     checkpoint_stands: bool,
+    /// The last checkpoint, if it could not be written. It alone holds what had left memory.
+    failed: Option<Checkpoint>,
     max_bytes: usize,
     counts: HistoryCounts,
 }
@@ -133,6 +135,7 @@ impl History {
             max_bytes: MAX_BYTES,
             written: None,
             checkpoint_stands: false,
+            failed: None,
             counts: HistoryCounts::default(),
         }
     }
@@ -362,16 +365,22 @@ impl History {
     /// Whether the disk lacks any delta or window.
     pub fn has_news(&self) -> bool {
         let admitted = self.written.as_ref().map(|written| written.admitted);
-        self.state.store.has_unwritten() || admitted != Some(self.state.books.dedup.admitted)
+        self.failed.is_some()
+            || self.state.store.has_unwritten()
+            || admitted != Some(self.state.books.dedup.admitted)
     }
 
     /// Whether a crash now could take something from these seconds.
     pub fn has_news_in(&self, seconds: Range<u64>) -> bool {
-        self.state.store.has_unwritten_in(seconds)
+        self.failed.as_ref().is_some_and(|it| it.touches(&seconds))
+            || self.state.store.has_unwritten_in(seconds)
     }
 
-    /// What has changed since the last checkpoint that was written.
+    /// What has changed since the last checkpoint that was written. One that failed comes first, as it was.
     pub fn checkpoint(&mut self) -> Checkpoint {
+        if let Some(failed) = self.failed.take() {
+            return Checkpoint { is_repeat: true, ..failed };
+        }
         self.checkpoint_stands = true;
         self.state.store.checkpoint(self.state.header())
     }
@@ -384,11 +393,9 @@ impl History {
         self.written = Some(header.books.dedup);
     }
 
-    /// The last checkpoint was not even tried.
-    pub fn handle_untried(&mut self, checkpoint: Checkpoint) {
-        if self.checkpoint_stands {
-            self.state.store.handle_untried(checkpoint);
-        }
+    /// The last checkpoint may or may not be on the disk.
+    pub fn handle_write_failed(&mut self, checkpoint: Checkpoint) {
+        self.failed = Some(checkpoint);
     }
 
     /// The disk has lost what was written to it.

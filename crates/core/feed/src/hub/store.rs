@@ -229,8 +229,13 @@ impl Store {
 
     /// The changes to write. Until [`Store::handle_written`] they are given again with the next.
     pub fn checkpoint(&mut self, header: Header) -> Checkpoint {
-        let mut checkpoint =
-            Checkpoint { header, whole: false, slices: Vec::new(), late: BTreeMap::new() };
+        let mut checkpoint = Checkpoint {
+            header,
+            whole: false,
+            is_repeat: false,
+            slices: Vec::new(),
+            late: BTreeMap::new(),
+        };
         let Some(mut unwritten) = self.unwritten.take() else { return checkpoint };
         unwritten.writing.append(&mut unwritten.changed);
         unwritten.writing.retain(|start| self.slices.contains_key(start));
@@ -245,22 +250,6 @@ impl Store {
         checkpoint.whole = unwritten.whole;
         self.unwritten = Some(unwritten);
         checkpoint
-    }
-
-    /// Takes back what only `checkpoint` holds, none of which has reached the disk.
-    pub fn handle_untried(&mut self, checkpoint: Checkpoint) {
-        let live_from = self.live_from();
-        let Some(unwritten) = &mut self.unwritten else { return };
-        for (tier, start, slice) in checkpoint.slices {
-            if start < if tier == Tier::Second { self.rolled_until } else { live_from }
-                || self.ahead.contains(&tier.seconds(start).end)
-            {
-                unwritten.retired.entry((tier, start)).or_insert(slice);
-            }
-        }
-        for ((tier, start), cells) in checkpoint.late {
-            cells.iter().for_each(|(job, more)| unwritten.add_late(tier, start, *job, more));
-        }
     }
 
     /// The last checkpoint is on the disk.

@@ -45,6 +45,19 @@ fn a_slow_clock_erases_nothing_however_long_it_lasts() {
 }
 
 #[test]
+#[should_panic = "REC-1"]
+fn a_clock_that_stays_behind_until_it_repeats_recorded_minutes_erases_none() {
+    let mut rig = Rig::new(1, u64::MAX);
+    rig.history.limit_memory(0);
+    rig.run(600);
+    rig.now -= 1200;
+    rig.run(1500);
+    rig.write();
+    let counted = rig.account(0..u64::MAX).services[0].2.sketch.count();
+    assert!(counted >= 2090 * 200, "REC-1: {counted} requests are left");
+}
+
+#[test]
 fn a_fast_clock_counts_nothing_twice_and_deletes_no_second() {
     for days in [2, 3, 1000] {
         let mut rig = Rig::new(1, u64::MAX);

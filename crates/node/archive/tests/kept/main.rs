@@ -93,6 +93,29 @@ fn a_host_that_returns_after_its_minutes_have_left_memory_is_counted() {
 }
 
 #[test]
+fn late_requests_count_once_after_a_failed_write_whether_or_not_it_had_committed() {
+    for had_committed in [false, true] {
+        let mut rig = Rig::new(40, u64::MAX);
+        rig.history.limit_memory(20_000);
+        rig.run(60);
+        rig.cut_off = vec![1];
+        rig.run(900);
+        (rig.cut_off, rig.writes) = (Vec::new(), false);
+        rig.run(200);
+        let checkpoint = rig.history.checkpoint();
+        if had_committed {
+            rig.archive.write(&checkpoint).unwrap();
+        }
+        rig.history.handle_write_failed(checkpoint);
+        assert!(rig.history.has_news_in(EPOCH + 100..EPOCH + 101));
+        rig.writes = true;
+        rig.run(40);
+        rig.restart();
+        assert_every_second(&rig, 7, EPOCH..EPOCH + 1150);
+    }
+}
+
+#[test]
 fn a_file_that_cannot_be_opened_for_a_while_is_kept() {
     let mut rig = Rig::new(1, u64::MAX);
     rig.run(100);

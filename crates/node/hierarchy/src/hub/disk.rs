@@ -127,26 +127,35 @@ impl Shared {
             if !even_if_idle && !hub.history.lock().has_news() {
                 return;
             }
-            let checkpoint = hub.history.lock().checkpoint();
-            let result = hub.archive.write(&checkpoint);
+            let result = hub.write_checkpoints();
             match (&result, hub.unwritten.swap(result.is_err(), Relaxed)) {
                 (Err(error), false) => tracing::warn!("cannot write the latency history: {error}"),
                 (Ok(()), true) => tracing::info!("the latency history is written again"),
                 _ => {}
             }
-            match result {
-                Ok(()) => {
-                    if checkpoint.whole {
-                        hub.compare_now.notify_one();
-                    }
-                    hub.history.lock().handle_written(checkpoint.header);
-                }
-                Err(Error::Damaged(_)) => hub.history.lock().handle_disk_lost(),
-                Err(Error::NoRoom(_)) => hub.history.lock().handle_untried(checkpoint),
-                Err(Error::Failed(_)) => {}
-            }
         })
         .await;
+    }
+
+    /// Writes the checkpoint that last failed, if there is one, and then a new one.
+    fn write_checkpoints(&self) -> Result<(), Error> {
+        loop {
+            let checkpoint = self.history.lock().checkpoint();
+            if let Err(error) = self.archive.write(&checkpoint) {
+                match error {
+                    Error::Damaged(_) => self.history.lock().handle_disk_lost(),
+                    _ => self.history.lock().handle_write_failed(checkpoint),
+                }
+                return Err(error);
+            }
+            if checkpoint.whole {
+                self.compare_now.notify_one();
+            }
+            self.history.lock().handle_written(checkpoint.header);
+            if !checkpoint.is_repeat {
+                return Ok(());
+            }
+        }
     }
 
     /// Does what may take long, or wait for the disk or the history's lock, on a thread of its own. The
