@@ -94,8 +94,10 @@ impl Client {
             sleep_until(due).await;
             let (client, ask) = (self.clone(), choose(random.random()));
             requests.spawn(async move {
-                let answer = timeout_at(due + TIMEOUT, client.ask(ask)).await;
-                matches!(answer, Ok(Ok(true))).then(|| due.elapsed())
+                // The time that this client waited for a CPU is no part of the server's latency.
+                let sent = Instant::now();
+                let answer = timeout_at(sent + TIMEOUT, client.ask(ask)).await;
+                matches!(answer, Ok(Ok(true))).then(|| sent.elapsed())
             });
             due += Duration::from_secs_f64(-random.random_range(1e-9..1.0_f64).ln() / rate);
         }
