@@ -176,7 +176,7 @@ impl<S: StateMachine> Consensus<S> {
         self.0.replica.leader.subscribe()
     }
 
-    /// The members in this replica's log, by name.
+    /// The members in this replica's log, by name. They are no older than any state that it has shown.
     pub fn members(&self) -> Vec<Seat> {
         self.0.replica.seats()
     }

@@ -141,13 +141,20 @@ impl<S: StateMachine> Replicated for Watched<S> {
     }
 }
 
+/// What the applied entries say of the servers.
+#[derive(Default)]
+pub(crate) struct Seating {
+    pub membership: StoredMembership,
+    pub removals: Removals,
+}
+
 /// The state lives in memory. A restart loads the snapshot and replays the log after it.
 pub(crate) struct Machine {
     state: Box<dyn Replicated>,
     epoch: u64,
     meta: SnapshotMeta,
     removals: Removals,
-    published_removals: watch::Sender<Removals>,
+    seating: watch::Sender<Seating>,
     snapshots: Arc<Snapshots>,
 }
 
@@ -158,14 +165,14 @@ impl Machine {
             epoch: 0,
             meta: SnapshotMeta::default(),
             removals: Removals::default(),
-            published_removals: watch::Sender::default(),
+            seating: watch::Sender::default(),
             snapshots,
         }
     }
 
-    /// Follows the removals that it has applied.
-    pub fn removals(&self) -> watch::Receiver<Removals> {
-        self.published_removals.subscribe()
+    /// It is never behind the published state.
+    pub fn seating(&self) -> watch::Receiver<Seating> {
+        self.seating.subscribe()
     }
 
     pub fn apply_entry(&mut self, entry: Entry) -> io::Result<Output> {
@@ -176,13 +183,14 @@ impl Machine {
             EntryPayload::Normal(command) => match removals::removed_by(&command) {
                 Some(server) => {
                     self.removals.note(server, position(&entry.log_id));
-                    self.published_removals.send_replace(self.removals.clone());
+                    self.publish_seating();
                     None
                 }
                 None => Some(self.state.apply(entry.log_id.index, &command.0)?),
             },
             EntryPayload::Membership(membership) => {
                 self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
+                self.publish_seating();
                 None
             }
         };
@@ -197,13 +205,18 @@ impl Machine {
         }
     }
 
+    fn publish_seating(&self) {
+        let (membership, removals) = (self.meta.last_membership.clone(), self.removals.clone());
+        self.seating.send_replace(Seating { membership, removals });
+    }
+
     fn duplicate(&self) -> Self {
         Self {
             state: self.state.duplicate(),
             epoch: self.epoch,
             meta: self.meta.clone(),
             removals: self.removals.clone(),
-            published_removals: self.published_removals.clone(),
+            seating: self.seating.clone(),
             snapshots: self.snapshots.clone(),
         }
     }
@@ -260,7 +273,7 @@ impl RaftStateMachine<Types> for Machine {
             Ok(next)
         })
         .await??;
-        self.published_removals.send_replace(self.removals.clone());
+        self.publish_seating();
         self.snapshots.note_covered();
         self.publish();
         Ok(())

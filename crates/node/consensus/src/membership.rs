@@ -122,7 +122,7 @@ pub(crate) async fn seat(
     applied_at: Option<Position>,
 ) -> Standing {
     let id = member.id();
-    let may_add = || applied_at.is_some_and(|at| !session.removals.borrow().voids(id, at));
+    let may_add = || applied_at.is_some_and(|at| !session.seating.borrow().removals.voids(id, at));
     // Roll calls wait for every learner, so none is listed or kept that they could not reach.
     let known = metrics(raft);
     let is_applicant = may_add() && known.membership_config.voter_ids().all(|voter| voter != id);

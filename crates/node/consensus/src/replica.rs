@@ -18,7 +18,7 @@ use crate::{
     Config, Hold, Leader, Member, Seat, Seeds,
     disk::{End, Log, Record},
     member::ClusterId,
-    raft_types::{Membership, Raft, position},
+    raft_types::{Raft, StoredMembership, position},
     session::Session,
 };
 
@@ -45,7 +45,7 @@ struct State {
     session: Option<Arc<Session>>,
     /// The last session's log, which still says how far the disk got when that session has ended.
     log: Option<Log>,
-    membership: Membership,
+    membership: StoredMembership,
     /// Where each server was last heard to be. The log may be out of date on that, and cannot be
     /// corrected until the servers have found each other.
     directory: BTreeMap<ServerId, Member>,
@@ -57,7 +57,7 @@ impl Replica {
             hold: Some(Hold::Starting),
             session: None,
             log: None,
-            membership: Membership::default(),
+            membership: StoredMembership::default(),
             directory: BTreeMap::new(),
         };
         Self {
@@ -158,8 +158,11 @@ impl Replica {
         self.elections.load(Ordering::Relaxed)
     }
 
+    /// Raft's word of a membership can come after the state that follows it has been published.
     pub fn seats(&self) -> Vec<Seat> {
-        let membership = self.state.lock().membership.clone();
+        let applied = self.session().map(|session| session.seating.borrow().membership.clone());
+        let logged = self.state.lock().membership.clone();
+        let membership = applied.ok().filter(|it| it.log_id() > logged.log_id()).unwrap_or(logged);
         let seat = |(id, member): (&ServerId, &Member)| Seat {
             member: member.clone(),
             voter: membership.voter_ids().any(|voter| voter == *id),
@@ -170,7 +173,7 @@ impl Replica {
     }
 
     /// Follows the log's membership, leaving alone the addresses that it has no news of.
-    pub fn set_membership(&self, membership: &Membership) {
+    pub fn set_membership(&self, membership: &StoredMembership) {
         let state = &mut *self.state.lock();
         let before = std::mem::replace(&mut state.membership, membership.clone());
         state
@@ -204,5 +207,44 @@ impl Replica {
     pub fn acquaintances(&self) -> Vec<Member> {
         let state = self.state.lock();
         state.directory.values().filter(|member| member.name != self.me.name).cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::EntryPayload;
+    use tailbound_transport::{Role, testing::TestAuthority};
+
+    use super::*;
+    use crate::{
+        disk::{
+            Folder,
+            tests::{Sum, entry},
+        },
+        machine,
+        raft_types::Entry,
+    };
+
+    #[tokio::test]
+    async fn it_knows_of_the_members_that_it_has_applied_before_raft_reports_them() {
+        let dir = tempfile::tempdir().unwrap();
+        let [me, leader] = ["a", "b"].map(|name| Member { name: name.into(), ..Member::default() });
+        let replica = Replica::new(&Config {
+            dir: dir.path().into(),
+            identity: TestAuthority::default().identity(Role::Server, &me.name),
+            me,
+            listen: ([127, 0, 0, 1], 0).into(),
+            seeds: watch::channel(Seeds::default()).1,
+            init: false,
+        });
+        let folder = Arc::new(Folder::lock(dir.path()).unwrap());
+        let opened = Session::open(&replica, &folder, machine::watched::<Sum>().0).await;
+        let (session, mut machine) = opened.unwrap();
+        replica.set_session(Some(session));
+
+        let members = BTreeMap::from([(leader.id(), leader.clone())]);
+        let payload = EntryPayload::Membership(members.into());
+        machine.apply_entry(Entry { payload, ..entry(1, 1, 0) }).unwrap();
+        assert_eq!(replica.seats(), [Seat { member: leader, voter: true }]);
     }
 }

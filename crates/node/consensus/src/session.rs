@@ -16,11 +16,10 @@ use tokio::{sync::watch, task::spawn_blocking};
 use crate::{
     Behind, Hold, Refusal, Status, StorageError,
     disk::{Disk, Folder, Log, Record, Snapshots},
-    machine::{Machine, Replicated},
+    machine::{Machine, Replicated, Seating},
     membership::{self, Applicants},
     peers::Network,
     raft_types::{LogId, Raft, StoredMembership, Types, ballot, position, roster},
-    removals::Removals,
     replica::Replica,
 };
 
@@ -43,7 +42,7 @@ pub(crate) struct Session {
     /// Set once the gate is open.
     pub raft: OnceLock<Raft>,
     pub applicants: tokio::sync::Mutex<Applicants>,
-    pub removals: watch::Receiver<Removals>,
+    pub seating: watch::Receiver<Seating>,
     /// What the disk said when it was opened.
     at_start: Answer,
     committed_at_start: StoredMembership,
@@ -70,7 +69,7 @@ impl Session {
         let state =
             state.inspect_err(|_| log.close()).map_err(|error| failed(error.to_string()))?;
 
-        replica.set_membership(state.membership_state.effective().membership());
+        replica.set_membership(state.membership_state.effective());
         let leaving = state.membership_state.committed().nodes().map(|(_, member)| member);
         for peer in leaving.chain(&record.peers).filter(|peer| replica.locate(peer.id()).is_none())
         {
@@ -101,7 +100,7 @@ impl Session {
             gate: Mutex::default(),
             raft: OnceLock::new(),
             applicants: tokio::sync::Mutex::default(),
-            removals: machine.removals(),
+            seating: machine.seating(),
             saved_record: record.into(),
             free_bytes: AtomicU64::new(0),
         };

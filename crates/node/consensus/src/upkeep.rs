@@ -37,7 +37,7 @@ async fn follow_raft(replica: &Replica, session: &Session, raft: &Raft) -> io::E
         let membership = view.membership_config.membership();
         // Raft's first report, before it has read its log, is empty.
         if membership.nodes().next().is_some() {
-            replica.set_membership(membership);
+            replica.set_membership(&view.membership_config);
             session.log.set_only_copy(membership.voter_ids().count() == 1);
             let others = membership.nodes().filter(|(id, _)| **id != view.id);
             let peers: Vec<_> = others.map(|(_, member)| member.clone()).collect();

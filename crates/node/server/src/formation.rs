@@ -28,8 +28,7 @@ impl Replica {
     pub fn forming(&self, ledger: &Ledger) -> Option<String> {
         let servers = ledger.access().servers?;
         let (voters, needed) = (self.voters(), needed(servers));
-        // A server that has yet to read its log knows of none.
-        (1..needed).contains(&voters).then(|| {
+        (voters < needed).then(|| {
             format!(
                 "this cluster is meant to have {servers} servers, and serves once {needed} have \
                  joined; it has {voters}. Add the others with `tailbound join-token server`. If they \

@@ -165,7 +165,11 @@ async fn wait(
         if let Some((node, status)) = cluster.reap().pop() {
             bail!("{} ended ({status}); its log ends:\n{}", node.name, process::log_tail(&node));
         }
-        ensure!(Instant::now() < deadline, "gave up waiting for {what}: {cause:#}");
+        if Instant::now() >= deadline {
+            let log = |node: &Node| format!("\n--- {}\n{}", node.name, process::log_tail(node));
+            let logs = String::from_iter(cluster.nodes().iter().map(log));
+            bail!("gave up waiting for {what}: {cause:#}{logs}");
+        }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())

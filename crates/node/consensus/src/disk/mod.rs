@@ -17,7 +17,7 @@ mod record;
 mod sealed;
 mod snapshot;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub use folder::forks_kept_in;
 pub(crate) use folder::{Disk, Folder, open_state};

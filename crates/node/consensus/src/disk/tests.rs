@@ -18,7 +18,7 @@ use crate::{
 };
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Sum(u64);
+pub(crate) struct Sum(u64);
 
 impl StateMachine for Sum {
     type Command = u64;
@@ -58,7 +58,7 @@ fn a_snapshot_is_due_at_40_mib_of_entries_that_took_no_time_and_not_before() {
     assert!(!snapshots.is_due());
 }
 
-pub(super) fn entry(term: u64, index: u64, bytes: usize) -> Entry {
+pub(crate) fn entry(term: u64, index: u64, bytes: usize) -> Entry {
     let payload = EntryPayload::Normal(Command(vec![index as u8; bytes].into()));
     Entry { log_id: LogId::new(Vote::new(term, 1).leader_id, index), payload }
 }

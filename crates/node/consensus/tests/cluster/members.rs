@@ -178,6 +178,14 @@ async fn a_learner_that_was_dropped_for_its_silence_may_come_back() {
     cluster.await_voters(0..3).await;
 }
 
+/// For moments that are too short for a timer.
+fn spin_until(what: &str, holds: impl Fn() -> bool) {
+    let began = std::time::Instant::now();
+    while !holds() {
+        assert!(began.elapsed().as_secs() < 60, "gave up waiting until {what}");
+    }
+}
+
 #[tokio::test]
 async fn a_server_that_is_stopped_while_it_leaves_releases_its_log() {
     let mut cluster = Cluster::of(1).await;
@@ -185,12 +193,8 @@ async fn a_server_that_is_stopped_while_it_leaves_releases_its_log() {
         cluster.join(leaving, 0).await;
         cluster.await_voters([0, leaving]).await;
         let server = cluster.running.remove(&leaving).unwrap();
-        // The moment is too short for a timer.
         let stopper = tokio::task::spawn_blocking(move || {
-            let began = std::time::Instant::now();
-            while server.status().hold.is_none() {
-                assert!(began.elapsed().as_secs() < 60, "it never left");
-            }
+            spin_until("it leaves", || server.status().hold.is_some());
             futures::executor::block_on(server.shutdown());
             server
         });

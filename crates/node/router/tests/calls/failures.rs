@@ -344,7 +344,9 @@ async fn an_answer_reaches_its_caller_though_the_replica_closes_during_the_uploa
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             std::io::Read::read_exact(&mut stream, &mut [0; 999]).unwrap();
-            let refusal = b"HTTP/1.1 413 Too Large\r\nContent-Length: 2\r\n\r\nno";
+            // Without that word, the next upload could rightly be sent before the close, and be lost.
+            let refusal =
+                b"HTTP/1.1 413 Too Large\r\nConnection: close\r\nContent-Length: 2\r\n\r\nno";
             std::io::Write::write_all(&mut stream, refusal).unwrap();
         }
     });
