@@ -60,6 +60,9 @@ pub fn exec(cluster: &Cluster, job: &str, script: &str) -> Command {
     command
 }
 
+const TERMINAL_FLAGS: OpenptFlags =
+    OpenptFlags::RDWR.union(OpenptFlags::NOCTTY).union(OpenptFlags::CLOEXEC);
+
 /// A client command that is under way.
 pub struct Going {
     process: Child,
@@ -69,6 +72,8 @@ pub struct Going {
 }
 
 impl Going {
+    const SIZE: Winsize = Winsize { ws_row: 30, ws_col: 90, ws_xpixel: 0, ws_ypixel: 0 };
+
     /// For [`Self::try_terminal`].
     pub const TERMINAL_SCRIPT: &str = "trap 'echo is $(stty size)' WINCH; echo was $(stty size) $TERM; \
         until read line; do :; done; echo got $line; exec cat";
@@ -89,22 +94,22 @@ impl Going {
         }
     }
 
-    /// Resizes a terminal, and types a line and Ctrl-C at it.
-    pub async fn try_terminal(mut command: Command) {
-        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
-        let master = rustix::pty::openpt(flags).unwrap();
+    /// Starts it at a vt100 of 30 rows and 90 columns, whose end is returned too.
+    pub fn at_terminal(mut command: Command) -> (Self, OwnedFd) {
+        let master = rustix::pty::openpt(TERMINAL_FLAGS).unwrap();
         rustix::pty::unlockpt(&master).unwrap();
-        let resize = |ws_row| {
-            tcsetwinsize(&master, Winsize { ws_row, ws_col: 90, ws_xpixel: 0, ws_ypixel: 0 })
-                .unwrap()
-        };
-        let theirs = || rustix::pty::ioctl_tiocgptpeer(&master, flags).unwrap();
-        resize(30);
+        let theirs = || rustix::pty::ioctl_tiocgptpeer(&master, TERMINAL_FLAGS).unwrap();
+        tcsetwinsize(&master, Self::SIZE).unwrap();
         command.stdin(theirs()).stdout(theirs()).env("TERM", "vt100");
-        let mut going =
-            Self::start(&mut command, master.try_clone().unwrap(), master.try_clone().unwrap());
+        let ours = || master.try_clone().unwrap();
+        (Self::start(&mut command, ours(), ours()), master)
+    }
+
+    /// Resizes a terminal, and types a line and Ctrl-C at it.
+    pub async fn try_terminal(command: Command) {
+        let (mut going, master) = Self::at_terminal(command);
         going.until("was 30 90 vt100").await;
-        resize(40);
+        tcsetwinsize(&master, Winsize { ws_row: 40, ..Self::SIZE }).unwrap();
         going.signal(Signal::WINCH);
         going.until("is 40 90").await;
         going.types("it\r");
@@ -113,7 +118,8 @@ impl Going {
         going.until("echo\r\necho").await;
         going.types("\x03");
         assert_eq!(going.exit_code().await, 130);
-        assert!(tcgetattr(theirs()).unwrap().local_modes.contains(LocalModes::ECHO));
+        let theirs = rustix::pty::ioctl_tiocgptpeer(&master, TERMINAL_FLAGS).unwrap();
+        assert!(tcgetattr(theirs).unwrap().local_modes.contains(LocalModes::ECHO));
     }
 
     pub fn types(&mut self, text: &str) {

@@ -264,3 +264,20 @@ async fn a_command_in_a_container_is_confined_as_its_task_is() {
     let look = || cli::run(exec(&cluster, "c", "test ! -e /proc/$(cat pid)"), "", "").code;
     eventually("the command to be killed", async || (look() == 0).then_some(())).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_in_a_container_has_its_terminals_size_from_the_start() {
+    let (cluster, image) = (common::start(small_config(1)).await, Image::build("SIGTERM"));
+    let job = format!("name = 'c'\nimage = '{}'\nclass = 'reserved'\ncpu = 0.1", image.0);
+    common::submit(&cluster, &format!("{job}\ncommand = ['sh', '-c', 'echo up; exec sleep 600']"))
+        .await;
+    logs_with(&cluster, "c", "up").await;
+    ready_task(&cluster, "c").await;
+    for _ in 0..10 {
+        let mut command = cluster.command();
+        command.args(["exec", "c", "--", "stty", "size"]);
+        let (mut going, _terminal) = common::cli::Going::at_terminal(command);
+        assert_eq!(going.until("\n").await.trim(), "30 90");
+        assert_eq!(going.exit_code().await, 0);
+    }
+}

@@ -8,7 +8,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use rustix::termios::Winsize;
 use serde_json::{Value, json};
 
 use super::{ImageConfig, confine};
@@ -106,4 +107,22 @@ pub fn spec(
             "seccomp": confine::seccomp(),
         },
     }))
+}
+
+/// A process that runs `words`, and is otherwise like the one in a container's `spec`.
+pub fn another_process(
+    mut spec: Value,
+    words: &[String],
+    terminal: Option<(&str, Winsize)>,
+) -> anyhow::Result<Value> {
+    let mut process = spec["process"].take();
+    process["args"] = json!(words);
+    if let Some((kind, size)) = terminal {
+        let env = process["env"].as_array_mut().context("the container has no environment")?;
+        env.push(format!("TERM={kind}").into());
+        process["terminal"] = json!(true);
+        // runc makes a new terminal, and by itself sizes that only once the command runs.
+        process["consoleSize"] = json!({"height": size.ws_row, "width": size.ws_col});
+    }
+    Ok(process)
 }

@@ -22,6 +22,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 pub use bundle::WORK;
+use rustix::termios::Winsize;
 use serde::Deserialize;
 pub use signal::target as stop_signal;
 use tailbound_model::{Secret, TaskId};
@@ -33,6 +34,8 @@ const PULL_LIMIT: Duration = Duration::from_secs(15 * 60);
 
 /// In the bundle: a link to where the container's changes to its image are kept.
 const LAYER: &str = "layer";
+/// In the bundle: what runc is to run, and how.
+const SPEC: &str = "config.json";
 
 /// With these prefixes podman would read a file on the host, as root.
 const LOCAL_TRANSPORTS: [&str; 8] = [
@@ -152,7 +155,7 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     bundle::write_accounts(&bundle, &root, &launch, user)?;
     let spec = bundle::spec(&bundle, &root, config, &launch, user, (&folder.work(task), mounts))?;
     std::os::unix::fs::symlink(layer, bundle.join(LAYER))?;
-    fs::write(bundle.join("config.json"), spec.to_string())?;
+    fs::write(bundle.join(SPEC), spec.to_string())?;
     let command = init::COMMAND.map(String::from).into_iter();
     let command = command.chain([bundle.display().to_string(), name]);
     Ok(Launch {
@@ -172,18 +175,21 @@ fn runc(bundle: &Path) -> Command {
 }
 
 /// Runs `words` in the task's container, confined as its command is. The caller must have entered the
-/// namespaces of its [`init`]. With a `term`, standard input is a terminal.
+/// namespaces of its [`init`], and deletes the two files afterwards. A `terminal` is the kind and the
+/// size of standard input.
 pub fn exec_command(
     (folder, task): (&Folder, TaskId),
-    pid_file: &Path,
-    term: Option<&str>,
+    (pid_file, process_file): (&Path, &Path),
+    terminal: Option<(&str, Winsize)>,
     words: &[String],
-) -> Command {
-    let mut runc = runc(&folder.bundle(task));
-    runc.args(["exec", "--pid-file"]).arg(pid_file);
-    runc.args(term.iter().flat_map(|term| ["--tty".into(), format!("--env=TERM={term}")]));
-    runc.arg(name(folder, task)).args(words);
-    runc
+) -> anyhow::Result<Command> {
+    let bundle = folder.bundle(task);
+    let spec = serde_json::from_slice(&fs::read(bundle.join(SPEC))?)?;
+    fs::write(process_file, bundle::another_process(spec, words, terminal)?.to_string())?;
+    let mut runc = runc(&bundle);
+    runc.args(["exec", "--pid-file"]).arg(pid_file).arg("--process").arg(process_file);
+    runc.arg(name(folder, task));
+    Ok(runc)
 }
 
 /// The folder that holds what the task has written over its image, if it has one.

@@ -105,7 +105,7 @@ pub fn run(folder: &Folder, words: &[String]) -> Result<ExitCode> {
         std::os::unix::fs::fchown(stream, orders.user, orders.user)?;
     }
     let helper = Helper { orders, main, folder: folder.clone(), namespaces };
-    let command = helper.command(words);
+    let command = helper.command(words)?;
     let (moved, mut tell_moved) = io::pipe()?;
     let child = fork(|| {
         let Err(error) = helper.become_command(command, &joiner, moved);
@@ -132,13 +132,14 @@ fn fork(work: impl FnOnce() -> i32) -> io::Result<Pid> {
 }
 
 impl Helper {
-    fn command(&self, words: &[String]) -> Command {
+    fn command(&self, words: &[String]) -> Result<Command> {
         let term = self.orders.term.as_deref();
         if self.orders.is_container {
+            let size = term.map(|_| rustix::termios::tcgetwinsize(io::stdin())).transpose()?;
             return container::exec_command(
                 (&self.folder, self.orders.task),
-                &self.pid_file(),
-                term,
+                (&self.pid_file(), &self.process_file()),
+                term.zip(size),
                 words,
             );
         }
@@ -146,7 +147,7 @@ impl Helper {
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).env_clear().env("PATH", PATH).envs(variables);
         command.envs(term.map(|term| ("TERM", term)));
-        command
+        Ok(command)
     }
 
     fn become_command(
@@ -199,7 +200,7 @@ impl Helper {
             }
         }
         self.signal_group(child, Signal::KILL)?;
-        let _only_of_a_container = fs::remove_file(self.pid_file());
+        let _only_of_a_container = [self.pid_file(), self.process_file()].map(fs::remove_file);
         let (_, status) =
             rustix::process::waitpid(Some(child), WaitOptions::empty())?.context("no child")?;
         Ok(init::code_of(ExitStatus::from_raw(status.as_raw())))
@@ -207,6 +208,10 @@ impl Helper {
 
     fn pid_file(&self) -> PathBuf {
         self.folder.bundle(self.orders.task).join(format!("exec-{}", std::process::id()))
+    }
+
+    fn process_file(&self) -> PathBuf {
+        self.pid_file().with_extension("json")
     }
 
     /// The command's process id in its container, once runc has started it.
