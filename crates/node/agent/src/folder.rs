@@ -15,6 +15,7 @@
 //! private/unsent/START         measurements that a server lacks, by the agent's start
 //! private/unsent.spare-N       room for them on a full disk
 //! private/downloads/           the cache of what jobs `fetch`
+//! private/containers/TASK      exists until podman has removed the task's container
 //! private/keeper.{sock,lock,log}
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
@@ -294,6 +295,14 @@ impl Folder {
     /// Exists once this host has asked podman for a container.
     pub fn uses_podman(&self) -> PathBuf {
         self.0.join("private/uses-podman")
+    }
+
+    pub fn containers(&self) -> PathBuf {
+        self.0.join("private/containers")
+    }
+
+    pub fn container(&self, task: TaskId) -> PathBuf {
+        self.containers().join(task.to_string())
     }
 
     pub fn all_logs(&self) -> PathBuf {

@@ -93,6 +93,6 @@ pub fn clear(folder: &Folder, isolation: &Isolation) -> anyhow::Result<()> {
     for task in folder::numbered(&folder.tasks()) {
         delivery::secrets::remove(folder, TaskId(task));
     }
-    container::remove_all(folder, |_| true)?;
+    container::remove_all(folder)?;
     folder.delete().with_context(|| format!("deleting {}", folder.root().display()))
 }

@@ -9,6 +9,7 @@ mod calls;
 mod checks;
 mod confinement;
 mod container_ends;
+mod container_store;
 mod containers;
 mod dashboard;
 mod databases;

@@ -8,6 +8,7 @@
 mod bundle;
 mod confine;
 pub mod init;
+mod removal;
 mod signal;
 
 use std::{
@@ -22,6 +23,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 pub use bundle::WORK;
+pub use removal::{remove, remove_all, remove_strays};
 use rustix::termios::Winsize;
 use serde::Deserialize;
 pub use signal::target as stop_signal;
@@ -112,6 +114,9 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     let task = launch.key.task;
     let name = name(folder, task);
     fs::write(folder.uses_podman(), "")?;
+    fs::create_dir_all(folder.containers())?;
+    fs::write(folder.container(task), "")?;
+    let pod = ensure_pod(folder).await?;
     let create = [
         "create",
         "--replace",
@@ -123,6 +128,8 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
         "--entrypoint=unused",
         "--name",
         &name,
+        "--pod",
+        &pod,
         "--label",
         &label(folder),
         "--",
@@ -167,6 +174,23 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     })
 }
 
+/// Makes the pod that holds this host's containers, and returns its name.
+///
+/// podman never sees them run, and so takes them for unused. But it prunes no container that is in a
+/// pod, and no pod that it has never started.
+async fn ensure_pod(folder: &Folder) -> anyhow::Result<String> {
+    let pod = pod(folder);
+    let exists = ["pod", "exists", &pod];
+    if podman(&exists).await.is_err()
+        && let Err(error) = podman(&["pod", "create", "--infra=false", "--name", &pod]).await
+        // Another task's start may have made it meanwhile.
+        && podman(&exists).await.is_err()
+    {
+        return Err(error);
+    }
+    Ok(pod)
+}
+
 fn runc(bundle: &Path) -> Command {
     let mut runc = Command::new("runc");
     // Being rootless makes it carry on when it may not create cgroups.
@@ -206,47 +230,12 @@ pub fn failure(folder: &Folder, task: TaskId) -> Option<String> {
     messages.find_map(|message| Some(message.strip_prefix("runc run failed: ")?.to_owned()))
 }
 
-/// Deletes the task's copy of its image, in the background.
-pub fn remove(folder: &Folder, task: TaskId) {
-    let name = name(folder, task);
-    tokio::spawn(async move {
-        if let Err(error) = podman(&["rm", "--force", "--ignore", &name]).await {
-            tracing::warn!(%task, "cannot remove its container: {error:#}");
-        }
-    });
-}
-
-/// Deletes the copies that this host has made for the tasks that `is_over`, half-deleted ones too.
-pub fn remove_all(folder: &Folder, is_over: impl Fn(TaskId) -> bool) -> anyhow::Result<()> {
-    if !folder.uses_podman().exists() {
-        return Ok(());
-    }
-    let listed = match command(&["ps", "--all", "--external", "--format={{.Names}}"]).output() {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        output => answer(output)?,
-    };
-    let task_of = |found: &str| {
-        let task = TaskId(found.rsplit_once('-')?.1.parse().ok()?);
-        (name(folder, task) == found).then_some(task)
-    };
-    let doomed = listed.lines().filter(|found| task_of(found).is_some_and(&is_over));
-    let removed = doomed.map(|name| answer(command(&["rm", "--force", "--ignore", name]).output()));
-    // One that fails does not keep the rest.
-    Vec::from_iter(removed).into_iter().try_for_each(|outcome| outcome.map(drop))
-}
-
-/// Deletes, in the background, the copies that an earlier agent did not live to delete.
-pub fn remove_strays(folder: Folder) {
-    tokio::task::spawn_blocking(move || {
-        // A task's record is stored before its container is made.
-        if let Err(error) = remove_all(&folder, |task| !folder.record(task).exists()) {
-            tracing::warn!("cannot remove the containers of ended tasks: {error:#}");
-        }
-    });
-}
-
 fn name(folder: &Folder, task: TaskId) -> String {
     format!("tailbound-{}-{task}", folder.key())
+}
+
+fn pod(folder: &Folder) -> String {
+    format!("tailbound-{}-tasks", folder.key())
 }
 
 fn label(folder: &Folder) -> String {
