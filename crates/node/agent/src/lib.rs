@@ -37,10 +37,11 @@ mod router;
 mod startup;
 mod supervisor;
 mod teardown;
-mod tree;
 mod unsent;
 mod uplink;
 mod volumes;
+
+use tailbound_tree as tree;
 
 use std::{path::PathBuf, process::ExitCode};
 

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, DirBuilder},
+    io::ErrorKind,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::Duration,
@@ -525,8 +526,12 @@ impl Tenant {
 /// Deletes a folder in the background, since it may be huge. Its name is free at once, unless the
 /// disk has no room for another name.
 fn discard(path: PathBuf) {
-    if fs::remove_dir(&path).is_ok() || !path.exists() {
-        return;
+    match fs::remove_dir(&path) {
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+            return tracing::warn!(path = %path.display(), "cannot delete a mount point");
+        }
+        Err(_) if path.exists() => {}
+        _ => return,
     }
     let renamed = path.with_file_name(format!("{DISCARDED}{:016x}", rand::random::<u64>()));
     let doomed = if fs::rename(&path, &renamed).is_ok() { renamed } else { path };

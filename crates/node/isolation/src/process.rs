@@ -172,7 +172,7 @@ impl Backend for Processes {
         if self.tasks(node).into_iter().any(|task| !self.members(task, Duration::ZERO).is_empty()) {
             return Err(Error::other(action, "its processes are still running"));
         }
-        let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+        let removed = tailbound_tree::remove_entry(&path);
         unless_gone(removed.map_err(|cause| Error::new(action, cause)))
     }
 

@@ -29,7 +29,7 @@ pub fn erase(dir: &Path) -> Result<()> {
     // A full disk has room for it afterwards.
     drop(write_private(&dir.join(MARKER), b""));
     for path in ERASED.map(|name| dir.join(name)) {
-        match if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) } {
+        match tailbound_tree::remove_entry(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             removed => removed.with_context(|| format!("erasing {}", path.display()))?,
         }

@@ -18,6 +18,7 @@ mod gateway;
 mod hindrances;
 mod logs;
 mod memory;
+mod mounts;
 mod pipelines;
 mod plans;
 mod programs;

@@ -182,7 +182,7 @@ async fn a_replica_does_not_start_on_files_of_another_user() {
     host.until_back_on_its_data().await;
 }
 
-struct Mounted(PathBuf);
+pub struct Mounted(pub PathBuf);
 
 impl Drop for Mounted {
     fn drop(&mut self) {

@@ -179,8 +179,7 @@ impl Cluster {
         // The folder itself may be a mount point.
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
-            let removed =
-                if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+            let removed = tailbound_tree::remove_entry(&path);
             removed.with_context(|| format!("removing {}", path.display()))?;
         }
         Ok(())

@@ -45,7 +45,8 @@ pub fn run(Command::DevJanitor: Command) -> Result<ExitCode> {
     let swept = orders.sweep();
     if orders.temporary {
         let folder = &orders.dir;
-        fs::remove_dir_all(folder).with_context(|| format!("removing {}", folder.display()))?;
+        tailbound_tree::remove_entry(folder)
+            .with_context(|| format!("removing {}", folder.display()))?;
     }
     swept.map(|()| ExitCode::SUCCESS)
 }

@@ -262,7 +262,7 @@ pub fn forks_kept_in(dir: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 fn remove_folder(path: &Path) -> io::Result<()> {
-    if path.exists() { fs::remove_dir_all(path) } else { Ok(()) }
+    if path.exists() { tailbound_tree::remove_entry(path) } else { Ok(()) }
 }
 
 /// Removes the files that a crash left half written.
