@@ -98,7 +98,7 @@ impl Folder {
     ) -> io::Result<Self> {
         let (new, data_dir) =
             (Self::locate(parent, name, data_dir)?, std::path::absolute(data_dir)?);
-        let known = new.namesakes(name);
+        let known = new.namesakes(name)?;
         let by_cluster = known.iter().find(|(setup, _)| Some(setup.cluster.as_str()) == cluster);
         let by_data =
             || known.iter().find(|(setup, _)| resolve(&setup.data_dir) == resolve(&data_dir));
@@ -106,17 +106,27 @@ impl Folder {
     }
 
     /// This folder and those beside it that a host called `name` has set up, in any cluster.
-    pub fn namesakes(&self, name: &HostName) -> Vec<(Setup, Self)> {
+    pub fn namesakes(&self, name: &HostName) -> io::Result<Vec<(Setup, Self)>> {
         let is_namesake = |entry: &fs::DirEntry| {
             let file_name = entry.file_name();
             let owner = file_name.to_str().and_then(|it| it.rsplit_once('-'));
             owner.is_some_and(|(owner, _)| owner == name.as_str())
                 && entry.metadata().is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw())
         };
-        let beside = fs::read_dir(self.0.with_file_name("")).into_iter().flatten().flatten();
-        let folders =
-            [self.clone()].into_iter().chain(beside.filter(is_namesake).map(|it| Self(it.path())));
-        folders.filter_map(|it| Some((load(&it.setup()).ok()?, it))).collect()
+        let (parent, mut folders) = (self.0.with_file_name(""), Vec::new());
+        match fs::read_dir(&parent).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+            Ok(beside) => {
+                folders.extend(beside.into_iter().filter(is_namesake).map(|it| Self(it.path())))
+            }
+            // Another user's folder may be open only to pass through.
+            Err(error) if is_absent(&error) || error.kind() == io::ErrorKind::PermissionDenied => {}
+            Err(error) => return Err(unreadable(&parent, error)),
+        }
+        let mut known = Vec::new();
+        for folder in [self.clone()].into_iter().chain(folders) {
+            known.extend(load_if_any(&folder.setup())?.map(|setup| (setup, folder)));
+        }
+        Ok(known)
     }
 
     pub fn is_same_as(&self, other: &Self) -> bool {
@@ -337,7 +347,8 @@ fn resolve(path: &Path) -> PathBuf {
     }
 }
 
-/// The entries of `folder` whose names are numbers, in order.
+/// The entries of `folder` whose names are numbers, in order. A read error hides some or all, so
+/// nothing may be deleted or killed for being absent here.
 pub fn numbered(folder: &Path) -> Vec<u64> {
     numbers_of(fs::read_dir(folder).into_iter().flatten().flatten())
 }
@@ -406,6 +417,18 @@ pub fn overwrite(path: &Path, bytes: &[u8]) -> io::Result<()> {
     File::options().create(true).truncate(false).write(true).open(path)?.write_all(bytes)
 }
 
+/// Puts a file or a folder on its disk, if it exists, for a caller that goes on either way.
+pub fn sync_or_warn(path: &Path) {
+    if let Err(error) = File::open(path).and_then(|file| file.sync_all())
+        && !is_absent(&error)
+    {
+        tracing::warn!(
+            "cannot sync {}, so a power cut may undo changes to it: {error}",
+            path.display()
+        );
+    }
+}
+
 /// The contents of one kind of file.
 pub trait Kept: Serialize + DeserializeOwned {
     /// The same file as releases 0.1 to 0.3 wrote it.
@@ -417,11 +440,32 @@ impl Kept for Setup {
 }
 
 pub fn load<T: Kept>(path: &Path) -> io::Result<T> {
-    let bytes = fs::read(path)?;
-    match bytes.first() {
-        Some(&FORMAT) => decode(&bytes),
-        _ => T::EARLIER.read(&bytes).map_err(io::Error::other),
+    parse(&fs::read(path)?)
+}
+
+/// The value, unless it was never written or a power cut has damaged it. A file that cannot be read
+/// may hold one, and so is an error.
+pub fn load_if_any<T: Kept>(path: &Path) -> io::Result<Option<T>> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(parse(&bytes).ok()),
+        Err(error) if is_absent(&error) => Ok(None),
+        Err(error) => Err(unreadable(path, error)),
     }
+}
+
+fn parse<T: Kept>(bytes: &[u8]) -> io::Result<T> {
+    match bytes.first() {
+        Some(&FORMAT) => decode(bytes),
+        _ => T::EARLIER.read(bytes).map_err(io::Error::other),
+    }
+}
+
+fn is_absent(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+}
+
+fn unreadable(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
 }
 
 /// Takes the lock at `path` until the file is dropped, or returns `None` if another process has it.

@@ -20,10 +20,10 @@ impl folder::Kept for Version {
 
 impl Latest {
     /// A host that has adopted no task has nothing to lose, and follows whoever it reaches.
-    pub fn load(folder: &Folder, has_tasks: bool) -> Self {
+    pub fn load(folder: &Folder, has_tasks: bool) -> std::io::Result<Self> {
         let path = folder.private().join("latest");
-        let version = folder::load(&path).ok().filter(|_| has_tasks).unwrap_or_default();
-        Self { path, version }
+        let version = if has_tasks { folder::load_if_any(&path)? } else { None };
+        Ok(Self { path, version: version.unwrap_or_default() })
     }
 
     /// Whether an assignment of this version may be carried out, which it then is.

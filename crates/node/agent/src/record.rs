@@ -31,7 +31,9 @@ impl Record {
     /// Every task's record. A task without one is killed, so one that cannot be read is an error.
     pub fn load_all(folder: &Folder) -> anyhow::Result<BTreeMap<TaskId, Self>> {
         let mut records = BTreeMap::new();
-        for task in folder::numbered(&folder.tasks()).into_iter().map(TaskId) {
+        let tasks = folder::try_numbered(&folder.tasks())
+            .with_context(|| format!("cannot adopt the tasks in {}", folder.tasks().display()))?;
+        for task in tasks.into_iter().map(TaskId) {
             let path = folder.record(task);
             let record = Self::load(&path)
                 .with_context(|| format!("cannot adopt the task of {}", path.display()))?;
@@ -135,6 +137,15 @@ mod tests {
             promise = "p99 under 500 ms at 10 rps""#;
         assert_eq!(memo.assignment.template, tailbound_jobfile::from_toml(job).unwrap().template);
         assert_eq!(ports.unwrap().main, 22888);
+    }
+
+    #[test]
+    fn a_folder_that_cannot_be_listed_does_not_pass_for_one_with_no_tasks() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = Folder::at(scratch.path().into());
+        fs::create_dir(folder.private()).unwrap();
+        std::os::unix::fs::symlink(folder.tasks(), folder.tasks()).unwrap();
+        assert!(Record::load_all(&folder).is_err());
     }
 
     #[test]

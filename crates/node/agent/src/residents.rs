@@ -72,7 +72,7 @@ impl Residents {
     /// Takes over what earlier agents left.
     pub fn recover(
         folder: Folder,
-        mut records: BTreeMap<TaskId, Record>,
+        records: BTreeMap<TaskId, Record>,
         isolation: Isolation,
         guard: Guard,
         launcher: Launcher,
@@ -82,13 +82,14 @@ impl Residents {
             .iter()
             .flat_map(|it| discarded_in(it))
             .for_each(discard);
-        let mut residents = BTreeMap::new();
         for task in folder::numbered(&folder.tasks()).into_iter().map(TaskId) {
-            let Some(record) = records.remove(&task) else {
+            if !records.contains_key(&task) {
                 secrets::remove(&folder, task);
                 discard(folder.task(task));
-                continue;
-            };
+            }
+        }
+        let mut residents = BTreeMap::new();
+        for (task, record) in records {
             let ports = record.ports.iter().flat_map(|p| p.named.values().chain([&p.main]));
             let claims = ports.filter_map(|port| Claim::exactly(*port).ok()).collect();
             let group = isolation.task(launch::key(task, &record.memo.assignment));

@@ -81,7 +81,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let place = Place::open(options.volume_dir.as_deref(), &host, &folder)?;
     let volumes = Volumes::new(place, &cluster);
 
-    let adopting = !folder::numbered(&folder.tasks()).is_empty();
+    let adopting = !folder::try_numbered(&folder.tasks())?.is_empty();
     let in_use = earlier.as_ref().filter(|_| adopting).map(|setup| setup.otlp_port);
     let otlp = ports::claim_for_spans(in_use, options.ports)?;
     let isolation = set_up(&options, &folder, earlier, (dir.path(), cluster, otlp.port))?;
@@ -178,7 +178,7 @@ fn set_up(
 /// another is at work in its task folder.
 fn check_no_twin(options: &Options, name: &HostName, token: &JoinToken) -> anyhow::Result<()> {
     let own = Folder::locate(options.task_dir.as_deref(), name, &options.node.data_dir)?;
-    let mut twins = own.namesakes(name).into_iter().filter(|(it, _)| token.is_from(&it.cluster));
+    let mut twins = own.namesakes(name)?.into_iter().filter(|(it, _)| token.is_from(&it.cluster));
     twins.try_for_each(|(_, folder)| lock(&folder).map(drop))
 }
 
@@ -205,7 +205,7 @@ fn check_labels(options: &Options, fixed: &Labels) -> anyhow::Result<()> {
 
 /// Locks the task folder, and returns how it was last set up. Tasks of another cluster are removed.
 fn take_folder(folder: &Folder, cluster: &str) -> anyhow::Result<(File, Option<Setup>)> {
-    let mut earlier = folder::load::<Setup>(&folder.setup()).ok();
+    let mut earlier = folder::load_if_any::<Setup>(&folder.setup())?;
     if earlier.take_if(|setup| setup.cluster != cluster).is_some() {
         tracing::warn!("removing the tasks that this host ran for another cluster");
         teardown::remove_host(folder)?;

@@ -127,7 +127,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
     this.parts.uplink.watched(Mono(0), Vec::new());
 
-    let mut latest = Latest::load(&this.parts.folder, this.parts.residents.memos().count() > 0);
+    let mut latest = Latest::load(&this.parts.folder, this.parts.residents.memos().count() > 0)?;
     let mut assignments = this.parts.uplink.assignments();
     assignments.mark_changed();
     let mut ticks = tokio::time::interval(TICK);

@@ -65,7 +65,7 @@ pub fn is_at_work(folder: &Folder) -> anyhow::Result<bool> {
     if folder::try_lock(&folder.agent_lock())?.is_none() {
         return Ok(true);
     }
-    let tasks = folder::numbered(&folder.tasks());
+    let tasks = folder::try_numbered(&folder.tasks())?;
     if tasks.is_empty()
         || tasks.iter().any(|task| keeper::lives(folder, TaskId(*task)) == Some(true))
     {
@@ -76,9 +76,9 @@ pub fn is_at_work(folder: &Folder) -> anyhow::Result<bool> {
 }
 
 fn groups_of(folder: &Folder) -> anyhow::Result<Isolation> {
-    let (config, home) = match folder::load::<Setup>(&folder.setup()) {
-        Ok(setup) => (setup.isolation, setup.home),
-        Err(_) => (Config { key: folder.key(), cpus: None, link: None }, Home::own()),
+    let (config, home) = match folder::load_if_any::<Setup>(&folder.setup())? {
+        Some(setup) => (setup.isolation, setup.home),
+        None => (Config { key: folder.key(), cpus: None, link: None }, Home::own()),
     };
     // The interface may have gone with its namespace.
     Ok(Isolation::open_at(&config, &home)

@@ -22,6 +22,7 @@ mod mounts;
 mod pipelines;
 mod plans;
 mod programs;
+mod read_errors;
 mod relays;
 mod reports;
 mod restores;

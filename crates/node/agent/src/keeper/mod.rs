@@ -89,7 +89,7 @@ pub fn run(folder: Folder) -> anyhow::Result<()> {
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     tokio::task::LocalSet::new().block_on(&runtime, async {
-        let runs = Runs::recover(folder.clone(), isolation.clone(), mounts::Mounts::start()?);
+        let runs = Runs::recover(folder.clone(), isolation.clone(), mounts::Mounts::start()?)?;
         let heard = clock::now();
         let lease_ends = heard + LEASE;
         Keeper {

@@ -39,16 +39,27 @@ impl Identity {
         Ok(Self { pid, boot, start })
     }
 
-    /// The process, if it still exists.
-    pub fn open(&self) -> Option<OwnedFd> {
-        let pid = Pid::from_raw(self.pid as i32)?;
-        let handle = rustix::process::pidfd_open(pid, PidfdFlags::empty()).ok()?;
-        (Self::of(pid).ok()? == *self).then_some(handle)
+    /// The process, if it still exists. A lack of descriptors or memory says nothing of that.
+    pub fn try_open(&self) -> io::Result<Option<OwnedFd>> {
+        /// The last three come if its id has gone to a thread, or to a hidden process of another user.
+        const GONE: [i32; 5] = [libc::ESRCH, libc::ENOENT, libc::EINVAL, libc::EPERM, libc::EACCES];
+        let Some(pid) = Pid::from_raw(self.pid as i32) else { return Ok(None) };
+        let handle = rustix::process::pidfd_open(pid, PidfdFlags::empty()).map_err(io::Error::from);
+        match handle.and_then(|handle| Ok((Self::of(pid)? == *self).then_some(handle))) {
+            Err(error) if error.raw_os_error().is_some_and(|it| GONE.contains(&it)) => Ok(None),
+            found => found,
+        }
     }
 
-    /// Whether it has ended, reaped or not, or has begun to.
+    /// The process, if it is known to exist.
+    pub fn open(&self) -> Option<OwnedFd> {
+        self.try_open().ok()?
+    }
+
+    /// Whether it is known to have ended, reaped or not, or to have begun to.
     pub fn has_ended(&self) -> bool {
-        self.open().is_none_or(|handle| {
+        let Ok(found) = self.try_open() else { return false };
+        found.is_none_or(|handle| {
             let mut asked = [PollFd::new(&handle, PollFlags::IN)];
             rustix::event::poll(&mut asked, Some(&Default::default())) == Ok(1)
                 || Stat::of(self.pid).is_ok_and(|stat| stat.is_exiting())

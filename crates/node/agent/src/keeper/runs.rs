@@ -85,7 +85,7 @@ struct Shared {
 
 impl Runs {
     /// Takes over whatever an earlier keeper left.
-    pub fn recover(folder: Folder, isolation: Isolation, mounts: Mounts) -> Self {
+    pub fn recover(folder: Folder, isolation: Isolation, mounts: Mounts) -> io::Result<Self> {
         let (runs, aftermaths, copiers, pace, held, waiting, agent) = Default::default();
         let this = Self(Rc::new(Shared {
             folder,
@@ -99,12 +99,14 @@ impl Runs {
             waiting,
             agent,
         }));
-        for task in folder::numbered(&this.0.folder.tasks()).into_iter().map(TaskId) {
-            let Ok(mut stored) = folder::load::<Stored>(&this.0.folder.run(task)) else { continue };
+        for task in folder::try_numbered(&this.0.folder.tasks())?.into_iter().map(TaskId) {
+            let Some(mut stored) = folder::load_if_any::<Stored>(&this.0.folder.run(task))? else {
+                continue;
+            };
             if !matches!(stored.run.state, RunState::Exited(_)) {
                 stored.run.state = RunState::Exited(Exit::Unseen);
                 if let Some(process) = &stored.process
-                    && let Some(handle) = process.open()
+                    && let Some(handle) = process.try_open()?
                 {
                     let (pid, started) = (process.pid, stored.started);
                     stored.run.state = RunState::Running { pid, started };
@@ -130,7 +132,7 @@ impl Runs {
             }
             this.0.runs.borrow_mut().insert(task, stored);
         }
-        this
+        Ok(this)
     }
 
     /// Tells `agent` of every run, and of each change from now on.

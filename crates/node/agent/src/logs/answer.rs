@@ -1,16 +1,12 @@
 //! What a reader is told of a task's log.
 
-use std::{
-    fs::{self, File},
-    io,
-    path::Path,
-};
+use std::{fs, io, path::Path};
 
 use tailbound_hierarchy::LogChunk;
 use tailbound_model::TaskId;
 
 use crate::{
-    folder::{Folder, numbered},
+    folder::{Folder, numbered, sync_or_warn},
     keeper,
 };
 
@@ -51,7 +47,7 @@ pub fn answer(
 fn id_of(logs: &Path) -> Option<u16> {
     let link = logs.join("id");
     if std::os::unix::fs::symlink(rand::random::<u16>().to_string(), &link).is_ok() {
-        let _or_it_is_read_again = File::open(logs).and_then(|folder| folder.sync_all());
+        sync_or_warn(logs);
     }
     fs::read_link(link).ok()?.to_str()?.parse().ok()
 }
@@ -65,6 +61,6 @@ fn persist(folder: &Folder, task: TaskId) {
     let others = [folder.record(task), folder.task(task), folder.tasks(), folder.all_logs()];
     for path in segments.chain(others).chain([logs.clone()]) {
         // The log of a task on a failing disk is wanted all the more.
-        let _ = File::open(path).and_then(|file| file.sync_data());
+        sync_or_warn(&path);
     }
 }

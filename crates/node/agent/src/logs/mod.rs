@@ -69,7 +69,7 @@ impl Writer {
         // After a failed write the segment is opened again, which finds its true length.
         let mut segment = match self.open.take() {
             Some(segment) => segment,
-            None => self.open_segment(numbered(&self.folder).pop().unwrap_or(0))?,
+            None => self.open_segment(try_numbered(&self.folder)?.pop().unwrap_or(0))?,
         };
         if segment.length >= SEGMENT_BYTES {
             for start in numbered(&self.folder).iter().rev().skip(SEGMENTS - 1) {

@@ -204,7 +204,7 @@ fn swap_for_link(from: &Path, to: &Path) -> std::io::Result<()> {
     rustix::fs::renameat_with(CWD, from, CWD, to, RenameFlags::EXCHANGE)
         .inspect_err(|_| drop(remove_link()))?;
     for parent in [from_parent, to_parent] {
-        let _moved_anyway = File::open(parent).and_then(|parent| parent.sync_all());
+        crate::folder::sync_or_warn(parent);
     }
     Ok(())
 }
