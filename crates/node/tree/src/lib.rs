@@ -47,7 +47,10 @@ pub fn remove(root: &Path) -> io::Result<()> {
             first_failure.and(if removed == Err(Errno::NOENT) { Ok(()) } else { removed });
     });
     let is_gone = || root.symlink_metadata().is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
-    match walked.and(Ok(first_failure?)).and_then(|()| std::fs::remove_dir(root)) {
+    match walked
+        .and(first_failure.map_err(io::Error::from))
+        .and_then(|()| std::fs::remove_dir(root))
+    {
         Err(_) if is_gone() => Ok(()),
         outcome => outcome,
     }
