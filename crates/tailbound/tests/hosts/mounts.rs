@@ -3,7 +3,7 @@
 use std::{
     ffi::CString,
     fs,
-    os::unix::fs::MetadataExt,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -69,8 +69,11 @@ async fn an_agents_start_spares_the_folders_that_are_bound_among_the_working_fol
     }
     let scratch = Scratch::new();
     let (mut cluster, _, work) = start(&scratch).await;
-    let [(_one, file), _other] =
-        ["tiles", "999/tiles"].map(|it| bind(&scratch, &work.with_file_name(it)));
+    let (_beside, file) = bind(&scratch, &work.with_file_name("tiles"));
+    // The agent renames an ended task's folder, and the mount in it must still be found afterwards.
+    let ended = work.with_file_name("999");
+    let ended = fs::create_dir(&ended).and_then(|()| fs::File::open(&ended)).unwrap();
+    let _within = bind(&scratch, format!("/proc/self/fd/{}/tiles", ended.as_raw_fd()).as_ref());
     cluster.restart("host-1").unwrap();
     until_warned(&cluster, 2).await;
     assert!(file.exists());
