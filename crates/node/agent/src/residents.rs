@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, DirBuilder},
+    io::ErrorKind,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::Duration,
@@ -71,7 +72,7 @@ impl Residents {
     /// Takes over what earlier agents left.
     pub fn recover(
         folder: Folder,
-        mut records: BTreeMap<TaskId, Record>,
+        records: BTreeMap<TaskId, Record>,
         isolation: Isolation,
         guard: Guard,
         launcher: Launcher,
@@ -81,13 +82,14 @@ impl Residents {
             .iter()
             .flat_map(|it| discarded_in(it))
             .for_each(discard);
-        let mut residents = BTreeMap::new();
         for task in folder::numbered(&folder.tasks()).into_iter().map(TaskId) {
-            let Some(record) = records.remove(&task) else {
+            if !records.contains_key(&task) {
                 secrets::remove(&folder, task);
                 discard(folder.task(task));
-                continue;
-            };
+            }
+        }
+        let mut residents = BTreeMap::new();
+        for (task, record) in records {
             let ports = record.ports.iter().flat_map(|p| p.named.values().chain([&p.main]));
             let claims = ports.filter_map(|port| Claim::exactly(*port).ok()).collect();
             let group = isolation.task(launch::key(task, &record.memo.assignment));
@@ -525,8 +527,12 @@ impl Tenant {
 /// Deletes a folder in the background, since it may be huge. Its name is free at once, unless the
 /// disk has no room for another name.
 fn discard(path: PathBuf) {
-    if fs::remove_dir(&path).is_ok() || !path.exists() {
-        return;
+    match fs::remove_dir(&path) {
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+            return tracing::warn!(path = %path.display(), "cannot delete a mount point");
+        }
+        Err(_) if path.exists() => {}
+        _ => return,
     }
     let renamed = path.with_file_name(format!("{DISCARDED}{:016x}", rand::random::<u64>()));
     let doomed = if fs::rename(&path, &renamed).is_ok() { renamed } else { path };
