@@ -158,3 +158,17 @@ async fn input_that_is_cut_short_never_looks_whole() {
     until_dead(pid).await;
     assert!(!whole.exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn input_that_is_cut_short_does_not_end_for_a_reader_that_outlives_the_command() {
+    let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    start_service(&cluster, "app", "class = 'reserved'").await;
+    let whole = scratch.path("whole");
+    let reader = format!("echo $$ reads; read line; : > {}", whole.display());
+    let script = format!("timeout 10 sh -c '{reader}'; echo copied");
+    let mut going = Going::piped(exec(&cluster, "app", &script));
+    let pid = going.until(" reads").await.split(' ').next().unwrap().parse().unwrap();
+    cluster.kill("host-1").unwrap();
+    until_dead(pid).await;
+    assert!(!whole.exists());
+}

@@ -112,6 +112,13 @@ impl Destination {
     }
 
     fn untar_entry(&self, to: &Path, path: &Path, entry: &mut tar::Entry<impl Read>) -> Result<()> {
+        // The library would unpack such a file's map and pieces as they are, under a made-up name.
+        let mut records = entry.pax_extensions()?.into_iter().flatten().flatten();
+        ensure!(
+            !records.any(|record| record.key_bytes().starts_with(b"GNU.sparse.")),
+            "it is a sparse file in the pax format; make the archive with GNU tar's --format=gnu, \
+             or bsdtar's --no-read-sparse"
+        );
         let target = entry.link_name()?.unwrap_or_default().into_owned();
         match entry.header().entry_type() {
             EntryType::Directory => self.folder(path),
@@ -249,6 +256,20 @@ mod tests {
         unpack(work.path(), &archive).unwrap();
         assert!(!app.join("data").is_symlink() && volume.path().join("db/seed").exists());
         assert_eq!(fs::metadata(app.join("run")).unwrap().mode() & 0o7700, 0o500);
+    }
+
+    #[test]
+    fn a_sparse_file_of_the_pax_format_is_refused_and_not_garbled() {
+        for (key, is_refused) in
+            [("GNU.sparse.major", true), ("GNU.sparse.size", true), ("uid", false)]
+        {
+            let mut archive = tar::Builder::new(Vec::new());
+            archive.append_pax_extensions([(key, &b"1"[..])]).unwrap();
+            let archive = [archive.get_ref().clone(), tar_of(&[(EntryType::Regular, "db", "map")])];
+            let outcome = unpack(tempfile::tempdir().unwrap().path(), &archive.concat());
+            let error = outcome.err().map(|error| format!("{error:#}"));
+            assert_eq!(error.map(|it| it.contains("sparse")), is_refused.then_some(true), "{key}");
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Read, Write},
     os::{
-        fd::AsFd,
+        fd::{AsFd, AsRawFd},
         unix::process::{CommandExt, ExitStatusExt},
     },
     path::PathBuf,
@@ -20,6 +20,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rustix::{
+    event::{PollFd, PollFlags, poll},
     process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions},
     thread::move_into_link_name_space,
 };
@@ -131,6 +132,22 @@ fn fork(work: impl FnOnce() -> i32) -> io::Result<Pid> {
     }
 }
 
+/// Leaves a child that holds unfinished `input` open for as long as anything can read it. A process
+/// with a group of its own, as `timeout` has, outlives the command.
+fn hold_for_stragglers(input: File) -> io::Result<()> {
+    let hold = || {
+        // SAFETY: this child uses no descriptor but the one that it keeps, and runs no clean-up.
+        unsafe {
+            libc::dup2(input.as_raw_fd(), libc::STDIN_FILENO);
+            keeper::close_from(libc::STDIN_FILENO + 1);
+        }
+        let kept = io::stdin();
+        let mut has_no_reader = [PollFd::new(&kept, PollFlags::ERR)];
+        i32::from(rustix::io::retry_on_intr(|| poll(&mut has_no_reader, None)).is_err())
+    };
+    fork(hold).map(drop)
+}
+
 impl Helper {
     fn command(&self, words: &[String]) -> Result<Command> {
         let term = self.orders.term.as_deref();
@@ -203,6 +220,9 @@ impl Helper {
         let _only_of_a_container = [self.pid_file(), self.process_file()].map(fs::remove_file);
         let (_, status) =
             rustix::process::waitpid(Some(child), WaitOptions::empty())?.context("no child")?;
+        if let Some(input) = input.filter(|_| !self.orders.is_container) {
+            hold_for_stragglers(input)?;
+        }
         Ok(init::code_of(ExitStatus::from_raw(status.as_raw())))
     }
 
