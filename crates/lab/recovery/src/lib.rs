@@ -119,7 +119,8 @@ fn trial(event: Event, program: PathBuf, options: &Options) -> Result<(Recovery,
             Ok((recovery, stage.judge(recovery).await?))
         }
         .await;
-        history.keep().and(outcome)
+        let kept = history.keep();
+        outcome.and_then(|judged| kept.map(|()| judged))
     })
 }
 

@@ -87,8 +87,7 @@ pub fn run(options: &Options) -> Result<Vec<Record>> {
             () = signals.received() => anyhow::bail!("interrupted"),
         }
     });
-    history.keep()?;
-    outcome?;
+    outcome.and(history.keep())?;
     history::read(&[history.path])
 }
 

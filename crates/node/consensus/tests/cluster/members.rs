@@ -160,8 +160,13 @@ async fn a_learners_removal_outlasts_a_restart_of_the_only_voter() {
     cluster.write("alone").await;
 
     cluster.join(1, 0).await;
-    cluster.start_again(1).await;
-    cluster.await_hold(1, Hold::Removed).await;
+    // If it was made a voter before the removal, it does not start again, and waits for its old cluster.
+    let is_told = |hold: &Hold| matches!(hold, Hold::Outdated | Hold::WaitingFor(_));
+    let held = async || cluster.running[&1].status().hold.filter(is_told);
+    if eventually("it has met the voter", held).await == Hold::Outdated {
+        cluster.start_again(1).await;
+        cluster.await_hold(1, Hold::Removed).await;
+    }
     cluster.await_voters([0]).await;
 }
 
