@@ -56,6 +56,12 @@ pub fn remove(root: &Path) -> io::Result<()> {
     }
 }
 
+/// Whether something is mounted at `folder`.
+pub fn is_mount_point(folder: &Path) -> io::Result<bool> {
+    let (place, mount) = locate(CWD, &CString::new(folder.as_os_str().as_encoded_bytes())?)?;
+    Ok(mount.number != locate(place.as_fd(), c"..")?.1.number)
+}
+
 /// A folder on the way down.
 struct Level {
     name: CString,

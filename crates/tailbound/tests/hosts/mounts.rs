@@ -1,13 +1,12 @@
 //! What a clean-up does with the mounts that an operator has made in its way. These need root.
 
 use std::{
-    ffi::CString,
     fs,
-    os::{fd::AsRawFd, unix::fs::MetadataExt},
+    os::fd::AsRawFd,
     path::{Path, PathBuf},
 };
 
-use rustix::mount::{self, MountFlags};
+use rustix::mount;
 use tailbound_devcluster::{Cluster, Config};
 
 use crate::{
@@ -80,27 +79,17 @@ async fn an_agents_start_spares_the_folders_that_are_bound_among_the_working_fol
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_volumes_removal_empties_its_own_disk_and_ends() {
+async fn a_volumes_removal_spares_a_share_at_the_replicas_folder_and_ends_once_that_is_unmounted() {
     if !is_root() {
         return;
     }
     let scratch = Scratch::new();
     let (cluster, volume, _) = start(&scratch).await;
-    let process = ready_task(&cluster, "db").await.pid.unwrap();
-    let owner = fs::metadata(&volume).unwrap().uid();
-    let options = CString::new(format!("size=1m,mode=700,uid={owner}")).unwrap();
-    mount::mount("disk", &volume, "tmpfs", MountFlags::empty(), &*options).unwrap();
-    let _mounted = Mounted(volume.clone());
-    fs::write(volume.join("copied"), "").unwrap();
-    std::os::unix::fs::chown(volume.join("copied"), Some(owner), None).unwrap();
-    kill(process).await;
-    eventually("its start on the disk", async || {
-        (scratch.lines("starts").len() == 2).then_some(())
-    })
-    .await;
-
+    let (mounted, file) = bind(&scratch, volume.parent().unwrap());
     order_removal(&cluster);
+    until_warned(&cluster, 1).await;
+    drop(mounted);
     let list = || cluster.command().args(["volume", "list"]).output().unwrap().stdout;
     eventually("its end", async || list().starts_with(b"No volumes").then_some(())).await;
-    assert!(fs::read_dir(&volume).unwrap().next().is_none());
+    assert!(file.exists());
 }

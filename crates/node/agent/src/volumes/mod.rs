@@ -354,7 +354,7 @@ fn mark_of(folder: &Path) -> String {
 
 fn delete(folders: &[PathBuf]) {
     for folder in folders.iter().filter(|folder| folder.symlink_metadata().is_ok()) {
-        match own_disk::empty_all(folder).and_then(|()| tree::remove(folder)) {
+        match own_disk::check(folder).and_then(|()| tree::remove(folder)) {
             Ok(()) => tracing::info!("deleted the volumes in {}", folder.display()),
             Err(_) if Replica(folder.clone()).is_bare() => {
                 tracing::info!("emptied {}, which cannot itself be deleted", folder.display());

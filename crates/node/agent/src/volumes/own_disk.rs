@@ -1,57 +1,26 @@
-//! The removal of a volume that is a mount point.
+//! Whether a replica's folder that is a mount point may be emptied.
 //!
-//! Only a disk that is the volume's alone is emptied. A bound folder or a network share can also be
-//! reached from elsewhere, perhaps by the very replica after a move.
+//! A bound folder or a network share can also be reached from elsewhere, perhaps by the very replica after a move.
 
-use std::{
-    fs, io,
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-};
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
 
-use super::replica::Replica;
 use crate::tree;
 
 /// File systems that only one machine can have mounted.
 const LOCAL: [&str; 7] = ["ext2", "ext3", "ext4", "f2fs", "tmpfs", "xfs", "zfs"];
 
-/// Empties the disks that the replica in `folder` last ran on. Call it while its notes still exist.
-pub fn empty_all(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let name = entry?.file_name();
-        let volume = folder.join(&name);
-        if Replica(folder.into()).is_as_noted(&name.to_string_lossy()) && is_own_disk(&volume)? {
-            tree::remove(&volume)
-                .or_else(|it| if is_emptied(&volume) { Ok(()) } else { Err(it) })?;
-            super::sync(&volume)?;
-        }
+/// Fails if `folder` is a mount point of anything but a whole local disk that is mounted nowhere else.
+pub fn check(folder: &Path) -> io::Result<()> {
+    if !tree::is_mount_point(folder)? {
+        return Ok(());
+    }
+    let device = folder.symlink_metadata()?.dev();
+    let device = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+    let mountinfo = fs::read("/proc/self/mountinfo")?;
+    if !is_mounted_whole_and_once(&device, &String::from_utf8_lossy(&mountinfo)) {
+        return Err(io::Error::other("what is mounted there can be in use elsewhere; unmount it"));
     }
     Ok(())
-}
-
-/// Whether all that a replica's folder holds are such disks, with nothing on them.
-pub fn are_emptied(held: &[PathBuf]) -> bool {
-    // A folder in use has notes. Its volumes are not looked at, since a file server may be dead.
-    let is_note =
-        |path: &PathBuf| path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
-    !held.iter().any(is_note) && held.iter().all(|volume| is_emptied(volume))
-}
-
-fn is_emptied(volume: &Path) -> bool {
-    is_own_disk(volume).unwrap_or(false)
-        && fs::read_dir(volume).is_ok_and(|mut it| it.next().is_none())
-}
-
-fn is_own_disk(volume: &Path) -> io::Result<bool> {
-    let device = volume.symlink_metadata()?.dev();
-    if device == volume.with_file_name("").metadata()?.dev() {
-        return Ok(false);
-    }
-    let device = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
-    Ok(is_mounted_whole_and_once(
-        &device,
-        &String::from_utf8_lossy(&fs::read("/proc/self/mountinfo")?),
-    ))
 }
 
 fn is_mounted_whole_and_once(device: &str, mountinfo: &str) -> bool {

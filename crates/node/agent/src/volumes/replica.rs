@@ -134,7 +134,7 @@ impl Replica {
 
     /// Whether it exists and is known to hold nothing.
     pub fn is_bare(&self) -> bool {
-        self.0.is_dir() && entries(&self.0).is_ok_and(|held| super::own_disk::are_emptied(&held))
+        self.0.is_dir() && entries(&self.0).is_ok_and(|held| held.is_empty())
     }
 
     /// Whether the volume is the very folder that a task last started on.
