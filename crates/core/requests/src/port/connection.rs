@@ -99,6 +99,9 @@ impl Connection {
         is_readable: bool,
         port: &mut Shared,
     ) {
+        if self.is_stale(segment) {
+            return;
+        }
         let side = usize::from(segment.outgoing);
         let opens_another = segment.opens && self.knocked != Some(segment.sequence) && side == 0;
         if opens_another || self.streams[side].has_missed(segment) {
@@ -149,6 +152,22 @@ impl Connection {
         self.keep_budget(at, port);
     }
 
+    /// Whether a packet belongs to an earlier connection between the same ports. A kernel that still has
+    /// one answers a SYN with that one's numbers. The client resets it, and sends the same SYN again.
+    fn is_stale(&self, segment: &Segment<'_>) -> bool {
+        let own = &self.streams[usize::from(segment.outgoing)];
+        match (self.knocking, segment.outgoing, segment.resets) {
+            (false, _, false) => false,
+            (false, _, true) if !segment.is_refusal() => !own.may_have_reached(segment.sequence),
+            (_, true, _) => !self.streams[0].has_reached(segment.acknowledged),
+            (_, false, true) => !own.has_reached(segment.sequence),
+            (true, false, false) => {
+                let is_bare = !segment.opens && segment.data.length == 0;
+                is_bare && !own.may_have_reached(segment.sequence)
+            }
+        }
+    }
+
     /// Takes what a packet says of the handshake, after so long a `silence`.
     fn follow_handshake(&mut self, segment: &Segment<'_>, silence: Duration, port: &mut Shared) {
         let mut talk = Talk { asks: &mut self.asks, port, at: self.seen };
@@ -162,6 +181,10 @@ impl Connection {
                 talk.port.scale = segment.scale.or(talk.port.scale);
                 if std::mem::take(&mut self.knocking) {
                     talk.finish_prelude();
+                    // Some clients repeat a SYN that was refused.
+                    if std::mem::take(&mut self.closed) {
+                        self.protocol = Protocol::new(false);
+                    }
                 }
             }
         } else if segment.opens {

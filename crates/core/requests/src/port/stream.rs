@@ -42,6 +42,8 @@ struct Held {
 
 #[derive(Debug, Default)]
 pub(super) struct Stream {
+    /// The sequence number of the first byte, if the handshake was seen.
+    first: Option<u32>,
     /// The sequence number of the next byte.
     next: Option<u32>,
     /// Packets that came before their turn.
@@ -52,8 +54,25 @@ pub(super) struct Stream {
 }
 
 impl Stream {
+    /// A repeated SYN may be answered with another number than the first was.
     pub fn open(&mut self, sequence: u32) {
-        self.next.get_or_insert(sequence.wrapping_add(1));
+        if self.next == self.first {
+            self.first = Some(sequence.wrapping_add(1));
+            self.next = self.first;
+        }
+    }
+
+    /// Whether `sequence` lies between its start and its next byte.
+    pub fn has_reached(&self, sequence: u32) -> bool {
+        let ends = self.first.zip(self.next);
+        ends.is_none_or(|(first, next)| sequence.wrapping_sub(first) <= next.wrapping_sub(first))
+    }
+
+    /// Likewise, but it may also follow bytes that have not been seen.
+    pub fn may_have_reached(&self, sequence: u32) -> bool {
+        self.doubted
+            || self.has_reached(sequence)
+            || (0..MAX_BEHIND).contains(&self.ahead(sequence))
     }
 
     /// The memory that it takes.

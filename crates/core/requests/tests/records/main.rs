@@ -9,6 +9,7 @@ mod failures;
 mod http2;
 mod meter;
 mod protocols;
+mod reuse;
 mod targets;
 mod tls;
 mod unknown;

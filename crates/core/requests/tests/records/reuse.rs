@@ -1,0 +1,89 @@
+//! Connections from a port that an earlier connection has used, and handshakes that take several tries.
+
+use crate::{
+    connections::{GET, OK},
+    wire::{ACK, FIN, RST, SYN, Wire},
+};
+
+/// How far the earlier connection's numbers are from the new one's.
+const DISTANCES: [i32; 4] = [-100, -70_000, -1 << 30, 1 << 30];
+
+/// A client that has sent its SYN to a task that has listened.
+fn knocking() -> Wire {
+    let mut wire = Wire::open();
+    wire.client_port += 1;
+    wire.flag(0, false, SYN);
+    wire
+}
+
+fn send_stale(wire: &mut Wire, distance: i32, outgoing: bool, flags: u8, data: &str) {
+    let own = wire.sequences;
+    wire.sequences = own.map(|it| it.wrapping_add_signed(distance));
+    wire.send(0, outgoing, flags, data.as_bytes());
+    wire.sequences = own;
+}
+
+#[test]
+fn what_is_left_of_an_earlier_connection_hides_no_answer_and_no_refusal() {
+    let remains = [(ACK, ""), (ACK, OK), (FIN | ACK, ""), (SYN | ACK, ""), (RST | ACK, "")];
+    for distance in DISTANCES.into_iter().chain([1, 70_000]) {
+        for (flags, data) in remains {
+            let repeated = || {
+                let mut wire = knocking();
+                send_stale(&mut wire, distance, true, flags, data);
+                send_stale(&mut wire, distance, false, RST, "");
+                wire.flag(4, false, SYN);
+                wire
+            };
+            let answered = repeated().flag(4, true, SYN).ask(4, GET).reply(6, OK).requests(99);
+            let refused = repeated().flag(4, true, RST | ACK).requests(99);
+            assert_eq!([answered, refused], ["6", "4!"], "{distance} {flags}");
+        }
+    }
+}
+
+#[test]
+fn an_earlier_clients_last_packet_does_not_end_a_handshake() {
+    for distance in DISTANCES {
+        let mut wire = knocking();
+        send_stale(&mut wire, distance, false, FIN | ACK, "");
+        assert_eq!(wire.flag(0, true, SYN).ask(0, GET).reply(2, OK).requests(99), "2");
+    }
+}
+
+#[test]
+fn an_earlier_connections_reset_ends_no_request() {
+    for distance in DISTANCES {
+        for outgoing in [false, true] {
+            let mut wire = Wire::open();
+            send_stale(wire.ask(0, GET), distance, outgoing, RST, "");
+            assert_eq!(wire.reply(2, OK).ask(3, GET).reply(4, OK).requests(99), "2 1");
+        }
+    }
+}
+
+#[test]
+fn a_reset_that_answers_an_early_packet_or_follows_a_lost_one_still_fails_the_request() {
+    for distance in [-39, 1000] {
+        let mut wire = Wire::open();
+        send_stale(wire.ask(0, GET).reply(0, &OK[..39]), distance, true, RST, "");
+        assert_eq!(wire.requests(9), "0!");
+    }
+}
+
+#[test]
+fn a_refused_client_that_repeats_its_syn_and_is_accepted_is_followed() {
+    let mut wire = knocking();
+    wire.flag(0, true, RST | ACK).flag(500, false, SYN).flag(500, true, SYN);
+    assert_eq!(wire.ask(501, GET).reply(503, OK).requests(600), "0! 2");
+}
+
+#[test]
+fn a_repeated_syn_may_be_accepted_with_another_number() {
+    for distance in DISTANCES {
+        let mut wire = Wire::open();
+        wire.sequences[1] = wire.sequences[1].wrapping_add_signed(distance);
+        wire.flag(1000, false, SYN).flag(1000, true, SYN);
+        assert_eq!(wire.ask(1000, GET).reply(1002, OK).requests(1100), "2");
+    }
+}

@@ -1,0 +1,20 @@
+# CI-1: a reused client port hid a whole connection
+
+**Found by** a model, which ran the tests again and again. It also failed a run of CI.
+
+**How it showed.** `watching::last_answers_resets_and_refusals_count_through_a_crash_and_its_back_off` counted 38 or 39 of its 40 requests, at full coverage.
+
+**Cause.** A kernel that still has a connection between the same ports, as in TIME_WAIT, answers a SYN with that one's numbers. The client resets it and repeats its SYN.
+That reset was taken for the end of the new connection, so all that followed was ignored.
+
+**Fix.** `Connection::is_stale` passes over a packet whose numbers are not the connection's own: during the handshake any but the client's SYNs and data, and after it any reset.
+Two more handshakes hid their connections, and are followed too: a SYN that is refused, repeated and accepted, and one that is accepted twice with different numbers.
+
+**Tests.** `records/reuse.rs` in `crates/core/requests`. Five of its six tests failed without the fix, and the sixth checks that true resets still count.
+With only 200 client ports, the unchanged `watching` test failed 9 of 10 runs before the fix.
+
+**Cost.** One more branch for each packet, and 16 bytes for each connection.
+
+**A wrong guess.** A new test took a reset two bytes behind a stream's end for a stale one. A true reset can be there too, when it answers an earlier packet.
+
+**Left.** After the handshake, a stale reset is believed if its number falls within the stream or the 16 MiB after it.
