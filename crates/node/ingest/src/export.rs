@@ -96,7 +96,7 @@ impl Intake {
                 // An SDK that was told to retry would hold back its later spans, and so the measurement.
                 Err(_) if envelope.signal == Signal::Traces => rejected = (spans, NOT_FORWARDED),
                 Err(rejection) => return Err(rejection),
-                Ok(()) => fingerprint.into_iter().for_each(|it| task.unsecured.lock().remove(it)),
+                Ok(()) => fingerprint.into_iter().for_each(|it| task.note_secured(it)),
             }
         }
         Ok((envelope.signal, rejected))
@@ -128,14 +128,9 @@ impl Intake {
         })?;
         let fingerprint = xxh3_64_with_seed(&message, xxh3_64(task.token.as_bytes()));
         let is_new = task.count(fingerprint, &mut batch, &self.counted);
-        // An earlier agent may have died after it counted this, and before it could keep it.
-        let is_owed = is_new
-            || self.counted.by_earlier_agent(fingerprint)
-            || task.unsecured.lock().contains(fingerprint);
+        // This agent or an earlier one may have counted it, and not have kept it.
+        let is_owed = is_new || !task.is_secured(fingerprint);
         let queued = is_owed.then(|| offer(message)).flatten();
-        if queued.is_some() {
-            task.unsecured.lock().add(fingerprint);
-        }
         Ok(Digested {
             rejected: (batch.reversed, REVERSED),
             spans,

@@ -1,11 +1,6 @@
 //! What the receiver keeps for each task.
 
-use std::{
-    collections::{HashSet, VecDeque},
-    mem,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tailbound_model::{Mono, SpanFilter};
@@ -73,37 +68,17 @@ pub(crate) struct Task {
     pub connections: Mutex<Roster>,
     pub waiting_bytes: Held,
     pub forwarding_bytes: Held,
-    pub unsecured: Mutex<Unsecured>,
     sink: Sink,
     history: Mutex<History>,
     /// When the CPU time that the task has used will have been earned. Its exports queue here.
     paid_up: tokio::sync::Mutex<Mono>,
 }
 
-/// The latest batches that were counted and not acknowledged. A retry of one must be made safe first.
-#[derive(Default)]
-pub(crate) struct Unsecured(VecDeque<u64>);
-
-impl Unsecured {
-    /// Each connection awaits about one answer.
-    pub fn add(&mut self, fingerprint: u64) {
-        self.0.truncate(MAX_CONNECTIONS);
-        self.0.push_front(fingerprint);
-    }
-
-    pub fn contains(&self, fingerprint: u64) -> bool {
-        self.0.contains(&fingerprint)
-    }
-
-    pub fn remove(&mut self, fingerprint: u64) {
-        self.0.retain(|other| *other != fingerprint);
-    }
-}
-
 #[derive(Default)]
 struct History {
-    newer: HashSet<u64>,
-    older: HashSet<u64>,
+    /// The batches that were counted, and whether each has reached the disk or the collector.
+    newer: HashMap<u64, bool>,
+    older: HashMap<u64, bool>,
     awaited: Awaited,
     /// The part of a span that `Stats::unsampled_spans` is still owed.
     unsampled: f64,
@@ -116,7 +91,11 @@ impl History {
         if self.newer.len() == REMEMBERED_BATCHES {
             self.older = mem::take(&mut self.newer);
         }
-        !self.older.contains(&fingerprint) && self.newer.insert(fingerprint)
+        self.secured(fingerprint).is_none() && self.newer.insert(fingerprint, false).is_none()
+    }
+
+    fn secured(&mut self, fingerprint: u64) -> Option<&mut bool> {
+        self.newer.get_mut(&fingerprint).or_else(|| self.older.get_mut(&fingerprint))
     }
 }
 
@@ -130,7 +109,6 @@ impl Task {
             connections: Mutex::new(Roster::new(MAX_CONNECTIONS)),
             waiting_bytes: Held::default(),
             forwarding_bytes: Held::default(),
-            unsecured: Mutex::default(),
             sink,
             history: Mutex::default(),
             paid_up: tokio::sync::Mutex::default(),
@@ -154,6 +132,17 @@ impl Task {
         let outcome = work();
         *paid_up = started.max(*paid_up) + (clock::thread_cpu() - cpu_before) * CPU_PARTS;
         outcome
+    }
+
+    /// Whether a batch is known to have reached the disk or the collector.
+    pub fn is_secured(&self, fingerprint: u64) -> bool {
+        self.history.lock().secured(fingerprint).is_some_and(|secured| *secured)
+    }
+
+    pub fn note_secured(&self, fingerprint: u64) {
+        if let Some(secured) = self.history.lock().secured(fingerprint) {
+            *secured = true;
+        }
     }
 
     /// Hands `batch` to the sink and says so, unless the same `fingerprint` came before.

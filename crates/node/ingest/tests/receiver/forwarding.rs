@@ -243,6 +243,26 @@ async fn a_retry_of_spans_that_could_not_be_kept_is_not_acknowledged_either() {
 }
 
 #[tokio::test]
+async fn spans_that_could_not_be_kept_are_not_acknowledged_after_many_others() {
+    let (folder, (away, _never_accepted)) =
+        (tempfile::tempdir().unwrap(), forward_to("100%").await);
+    let receiver = start_in(folder.path(), away, |_| true);
+    let task = Task::new(&receiver);
+    let (client, spans) = (task.grpc(), Vec::from_iter((0..1000).map(span)));
+    let rejected = |n: usize| {
+        let (mut client, call) = (client.clone(), task.call(export([spans[n].clone()])));
+        async move {
+            let answer = client.export(call).await.unwrap().into_inner();
+            answer.partial_success.map_or(0, |it| it.rejected_spans)
+        }
+    };
+    assert_eq!(rejected(0).await, 1);
+    let others = tokio::task::JoinSet::from_iter((1..1000).map(rejected));
+    assert_eq!(others.join_all().await, [1; 999]);
+    assert_eq!((rejected(0).await, task.spans.lock().len()), (1, 1000));
+}
+
+#[tokio::test]
 async fn a_spool_of_release_273a428_is_delivered() {
     let (folder, (forward, port)) = (tempfile::tempdir().unwrap(), forward_to("100%").await);
     let (spool, spans) = (folder.path().join("spool"), export([span(1)]).encode_to_vec());
