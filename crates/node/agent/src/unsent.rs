@@ -31,8 +31,6 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MAX_BYTES: u64 = 32 << 20;
 /// Minutes of a host's deltas. Only so much can be written on a full disk.
 const SPARE_BYTES: u64 = 1 << 20;
-/// An agent that keeps crashing in an outage leaves a file each time.
-const MAX_STARTS: usize = 64;
 
 impl folder::Kept for (Option<Vec<u8>>, FleetTime) {
     const EARLIER: folder::Earlier = folder::Earlier::Clock;
@@ -43,8 +41,14 @@ impl folder::Kept for (Option<Vec<u8>>, FleetTime) {
 pub struct Spool {
     uplink: Uplink,
     path: PathBuf,
+    saved: Arc<Mutex<Saved>>,
+}
+
+#[derive(Default)]
+struct Saved {
     /// The last sequence in the file and where that ends, or zeros.
-    saved: Arc<Mutex<(u64, u64)>>,
+    end: (u64, u64),
+    is_failing: bool,
 }
 
 impl Spool {
@@ -88,10 +92,16 @@ impl Spool {
 
     fn save(&self, late: Duration) {
         let mut saved = self.saved.lock().expect("no writer panics");
-        let (through, length) = *saved;
+        let (through, length) = saved.end;
         let Some(spill) = self.uplink.spill(late, through) else { return };
+        let written = write(&self.path, length, &spill);
+        if !std::mem::replace(&mut saved.is_failing, written.is_err())
+            && let Err(error) = &written
+        {
+            tracing::warn!(%error, "cannot keep on the disk the measurements that a server lacks");
+        }
         // After a write that failed, as on a full disk, the next begins again.
-        *saved = match write(&self.path, length, &spill) {
+        saved.end = match written {
             Ok(length) if length <= MAX_BYTES => (spill.through, length),
             _ => (0, 0),
         };
@@ -179,7 +189,7 @@ fn inherit(folder: &Path, uplink: &Uplink) -> Vec<(Incarnation, PathBuf)> {
     let mut files = Vec::from_iter(folder::numbered(folder).into_iter().map(file));
     files.sort_by_cached_key(|(_, path)| path.metadata().and_then(|it| it.modified()).ok());
     let mut bytes = 0;
-    for (start, path) in files.iter().rev().take(MAX_STARTS) {
+    for (start, path) in files.iter().rev() {
         if bytes < MAX_BYTES {
             bytes += path.metadata().map_or(0, |it| it.len());
             uplink.inherit(*start, read(path));
@@ -260,6 +270,42 @@ mod tests {
         // The flush may have given up on a slow disk.
         spool.save(Duration::ZERO);
         assert_eq!(read(&spool.path).len(), 1);
+    }
+
+    #[tokio::test]
+    async fn the_seconds_of_every_start_in_a_long_crash_loop_are_inherited() {
+        let (data, relay) = scratch();
+        let first = cut_off(&relay);
+        first.sketches(Some(1000), vec![JobWindow::empty(JobId(1), 1000)]);
+        let delta = tailbound_codec::encode(&first.spill(Duration::ZERO, 0).unwrap().deltas[0]);
+        let encoded: Vec<u8> = tailbound_codec::decode(&delta).unwrap();
+        let mut bundle: Bundle = tailbound_codec::decode(&encoded).unwrap();
+        let starts = Vec::from_iter((2..302).map(Incarnation));
+        for start in &starts {
+            bundle.contributors[0].incarnation = *start;
+            let bytes = tailbound_codec::append(&Unsent::from(bundle.clone()), vec![FORMAT]);
+            fs::write(data.path().join(start.0.to_string()), bytes).unwrap();
+        }
+        let last = cut_off(&relay);
+        inherit(data.path(), &last);
+        assert_eq!(starts.iter().filter(|start| last.is_resending(**start)).count(), 300);
+    }
+
+    #[tokio::test]
+    async fn a_write_that_fails_is_noted_and_made_again() {
+        let (data, relay) = scratch();
+        let folder = data.path().join("unsent");
+        fs::write(&folder, "in the way").unwrap();
+        let spool =
+            Spool { uplink: cut_off(&relay), path: folder.join("1"), saved: Arc::default() };
+        spool.uplink.sketches(Some(1000), vec![JobWindow::empty(JobId(1), 1000)]);
+        let save = || {
+            spool.save(Duration::ZERO);
+            (spool.saved.lock().unwrap().is_failing, read(&spool.path).len())
+        };
+        assert_eq!(save(), (true, 0));
+        fs::remove_file(folder).unwrap();
+        assert_eq!(save(), (false, 1));
     }
 
     #[tokio::test]
