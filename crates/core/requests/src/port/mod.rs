@@ -317,7 +317,7 @@ impl Ports {
         self.shared.weight = self.connections.values().map(|connection| connection.weight).sum();
         self.shared.copying.overflowed(at);
         self.busy.clear();
-        self.shared.traffic.whole_since = at;
+        self.shared.traffic.whole_since = at.max(self.shared.traffic.whole_since);
     }
 
     /// Whether a connection is not followed, although it `received` data when no packet was being lost.

@@ -6,6 +6,8 @@
 
 mod bypass;
 mod delivery;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -67,6 +69,8 @@ struct Watch {
     listening: Vec<u16>,
     /// When the task ended. Later packets are not its own.
     until: Mono,
+    /// Whether it may have taken requests before it was watched.
+    is_adopted: bool,
     inner: Inner,
     /// When a client last wrote to its main port, which is the last of `ports`.
     asked: Option<Mono>,
@@ -76,6 +80,23 @@ struct Watch {
 }
 
 impl Watch {
+    fn new(task: &TaskGroup, mut connections: Ports, is_new: bool) -> Self {
+        if !is_new {
+            // The filter has yet to pass its packets.
+            connections.lose_packets(clock::now() + STRETCH);
+        }
+        Self {
+            ports: Vec::new(),
+            listening: Vec::new(),
+            until: NEVER,
+            is_adopted: !is_new,
+            asked: None,
+            inner: Inner::new(task.clone()),
+            connections,
+            whole: false,
+        }
+    }
+
     /// The kernel may lend a port on which nothing listens to any program's outgoing connection.
     fn follow(&mut self, at: Mono, segment: &mut Segment<'_>, sockets: &mut Option<Sockets>) {
         let port = segment.service.port();
@@ -119,7 +140,7 @@ struct State {
     redirects: Redirects,
     receivers: Receivers,
     /// Launches that wait for a tap, and go ahead when these are dropped.
-    launches: Vec<oneshot::Sender<()>>,
+    launches: Vec<(TaskId, oneshot::Sender<()>)>,
     /// Every packet before this has been followed.
     seen: Mono,
     /// When the ring was last found to have overflowed, until it has been read up to then.
@@ -181,6 +202,17 @@ impl State {
             tracing::warn!(%error, "requests are timed by their spans, and not at their ports");
         }
         self.launches.clear();
+    }
+
+    /// Until there is a tap, requests go unseen at each task that was adopted or has tired of waiting.
+    fn note_untapped(&mut self, now: Mono) {
+        for (id, watch) in self.tasks.iter_mut().filter(|_| self.tap.is_none()) {
+            let went_ahead =
+                self.launches.iter().any(|(task, done)| task == id && done.is_closed());
+            if watch.is_adopted || went_ahead {
+                watch.connections.lose_packets(now);
+            }
+        }
     }
 
     /// Follows the packets of one block, and says whether there was one.
@@ -281,23 +313,8 @@ impl Timing {
     ) {
         let patterns = spans.patterns();
         let mut state = self.0.state.lock();
-        let watch = state.tasks.entry(task.key().task).or_insert_with(|| {
-            let mut connections = Ports::new(limits, patterns.clone());
-            if !is_new {
-                // The tap may have yet to be opened.
-                connections.lose_packets(clock::now() + STRETCH);
-            }
-            let (ports, listening) = Default::default();
-            Watch {
-                ports,
-                listening,
-                until: NEVER,
-                asked: None,
-                inner: Inner::new(task.clone()),
-                connections,
-                whole: false,
-            }
-        });
+        let begin = || Watch::new(task, Ports::new(limits, patterns.clone()), is_new);
+        let watch = state.tasks.entry(task.key().task).or_insert_with(begin);
         watch.connections.renew(limits, patterns.clone());
         watch.ports = ports.into();
         state.set_filter();
@@ -328,7 +345,7 @@ impl Timing {
     pub fn when_tapped(&self, task: TaskId, done: oneshot::Sender<()>) {
         let mut state = self.0.state.lock();
         if state.tap.is_none() && !state.refused && state.tasks.contains_key(&task) {
-            state.launches.push(done);
+            state.launches.push((task, done));
         }
     }
 
@@ -377,6 +394,7 @@ impl Timing {
         }
         (0..blocks).take_while(|_| state.read_block()).for_each(drop);
         let seen = if state.tap.is_some() { state.seen } else { clock::now() };
+        state.note_untapped(seen);
         let receiving_wait = state.receivers.take_longest_wait();
         let take = |(&task, watch): (&TaskId, &mut Watch)| {
             (task, Traffic { receiving_wait, ..watch.take(seen, take) })
@@ -509,6 +527,7 @@ fn open(state: &mut MutexGuard<'_, State>, ring_bytes: usize) {
     while state.tap.is_some() && state.seen < since {
         read_on(state);
     }
+    state.note_untapped(since);
     let earlier = state.tap.replace(tap);
     state.seen = state.seen.max(since);
     if std::mem::take(&mut state.refused) {
