@@ -274,11 +274,14 @@ mod tests {
 
     #[tokio::test]
     async fn the_seconds_of_every_start_in_a_long_crash_loop_are_inherited() {
+        #[derive(serde::Deserialize)]
+        struct Encoded(#[serde(with = "tailbound_codec::bytes")] Box<[u8]>);
+
         let (data, relay) = scratch();
         let first = cut_off(&relay);
         first.sketches(Some(1000), vec![JobWindow::empty(JobId(1), 1000)]);
         let delta = tailbound_codec::encode(&first.spill(Duration::ZERO, 0).unwrap().deltas[0]);
-        let encoded: Vec<u8> = tailbound_codec::decode(&delta).unwrap();
+        let Encoded(encoded) = tailbound_codec::decode(&delta).unwrap();
         let mut bundle: Bundle = tailbound_codec::decode(&encoded).unwrap();
         let starts = Vec::from_iter((2..302).map(Incarnation));
         for start in &starts {
