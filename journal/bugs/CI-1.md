@@ -12,6 +12,7 @@ Two more handshakes hid their connections, and are followed too: a SYN that is r
 
 **Tests.** `records/reuse.rs` in `crates/core/requests`. Five of its six tests failed without the fix, and the sixth checks that true resets still count.
 With only 200 client ports, the unchanged `watching` test failed 9 of 10 runs before the fix.
+After it, that test passed 30 of 30 runs.
 
 **Cost.** One more branch for each packet, and 16 bytes for each connection.
 
