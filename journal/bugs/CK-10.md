@@ -24,6 +24,8 @@ Beyond the test's 5,000 seeds, seed 17,282 still kept 51% of one breach.
 A model with late ticks and starved runs still gave 89% after the three fixes. [Those special cases are now gone](../unmeasured-bytes.md), and the clock bounds such bytes.
 No history of the 72% was kept and no real run repeated it, so which path it took is still inferred.
 
+Real processes then showed three more paths on that code. [FLR-1](FLR-1.md) tells how the rule changed.
+
 **Wrong guesses.** Socket buffers draining when a cap was lifted: each burst was exactly one second's backlog, so nothing had been buffered. A meter that lost the job's
 socket: the traced run counted every burst. Charging the trial once, not three times: the wait was then just long enough to build a full backlog, and a newcomer kept 60% of 5 s.
 

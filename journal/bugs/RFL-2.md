@@ -8,7 +8,7 @@
 
 **Tried.** Two ways of leaving room for a burst from every job, both in PCD-1's record. Each took jobs that run flat out below the quarter that they are meant to keep.
 
-**Eased.** Every job now [saves up for a second's backlog](../unmeasured-bytes.md) when the floor starts, so its share since the breach began stays under half. The 5 s around the burst still hold 74% on the model.
+**Eased.** Every job that moves bytes now [waits 10 s](FLR-1.md) when the floor starts, so its share since the breach began stays under half. The 5 s around the burst still hold 74% on the model.
 No share can fix that: a burst of 2 s is 40% of 5 s, and until it comes the job cannot be told from a sender that runs flat out, which must keep 25%.
 
 **Test.** `so_is_one_that_does_so_before_it_was_ever_seen_to_burst`, on the model, which is expected to fail.

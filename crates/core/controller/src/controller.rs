@@ -144,7 +144,7 @@ impl Controller {
         job.tasks.insert(task, false);
         let floor_on = self.floor.is_on(self.last_tick);
         if let Some(until) = self.debtors.remove(&id) {
-            job.halver.wait(until.since(now));
+            job.wait(until.since(now));
         }
         if first {
             let Self { services, jobs, notices, .. } = self;
@@ -164,9 +164,17 @@ impl Controller {
         self.jobs.iter().filter_map(|(&id, job)| Some((id, job.halver.unthrottled()?))).collect()
     }
 
-    /// Takes an adopted job's entry in an earlier agent's [`Controller::speeds`].
-    pub fn recall(&mut self, job: JobId, speed: Use) {
-        self.jobs.entry(job).and_modify(|job| job.halver = Halver::knowing(speed));
+    /// Takes an adopted job's entry in an earlier agent's [`Controller::speeds`], or that it has none.
+    pub fn recall(&mut self, job: JobId, speed: Option<Use>) {
+        self.jobs.entry(job).and_modify(|job| job.halver = Halver::adopted(speed));
+    }
+
+    /// Call it before each tick at which some task's requests cannot be seen yet. A window that could
+    /// not have been seen to be bad is not one of the good ones that lift the floor.
+    pub fn cannot_see(&mut self, now: Mono) {
+        if self.floor.awaits_good_windows() {
+            self.watching_since = now;
+        }
     }
 
     /// Lets a best-effort task's job run, within the floor, so that the task can shut down.

@@ -30,17 +30,21 @@ impl Floor {
         self.good_windows_owed = GOOD_WINDOWS;
     }
 
+    pub fn awaits_good_windows(&self) -> bool {
+        self.good_windows_owed > 0
+    }
+
     /// Takes the verdict on a whole window, over all guaranteed tasks.
     pub fn close_window(&mut self, now: Mono, bad: bool) {
         if bad && self.is_on(now) {
             self.until = self.until.max(now + WINDOW + WINDOW / 4);
         }
-        if self.good_windows_owed > 0 {
+        if self.awaits_good_windows() {
             self.good_windows_owed = if bad { GOOD_WINDOWS } else { self.good_windows_owed - 1 };
         }
     }
 
     pub fn is_on(&self, now: Mono) -> bool {
-        now < self.until || self.good_windows_owed > 0
+        now < self.until || self.awaits_good_windows()
     }
 }

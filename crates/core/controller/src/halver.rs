@@ -4,6 +4,9 @@
 //! as it is thawed. So its use of each resource is metered against its use when it was free, which is
 //! taken only from ticks in which it had nothing to catch up on, and no cap held it back.
 //! Until that is known, its bytes are bounded by the clock alone: see [`unmeasured`].
+//!
+//! No meter can stop one run from letting out a whole backlog. So a job that moves bytes waits first:
+//! when the floor begins, when its holder changes, and when the job has moved bytes with no baseline.
 
 #[cfg(test)]
 mod tests;
@@ -40,9 +43,6 @@ const MAX_DEBT: f64 = 10.0;
 /// has been seen [`CATCHING_UP`]: any run may let out its whole backlog, so small ones must leave room for that.
 const LUMP: f64 = 0.4;
 const LUMP_COST: f64 = 3.0;
-/// A run is paid for afterwards, so every job first saves up for a backlog. It pays that price for all its
-/// bytes in so many seconds of the floor.
-const SAVING: f64 = BACKLOG / (SHARES.disk * (1.0 - 1.0 / LUMP_COST));
 
 /// A job that overdraws by more than [`MAX_DEBT`] straight after so long a wait makes up for whatever
 /// it misses. Waiting does not halve it, so it is parked: it stays frozen until the floor is lifted.
@@ -57,6 +57,9 @@ const _: () = assert!(LONG_WAIT < UNMEASURED_WAIT);
 /// A job's unthrottled use is the least of its means over these numbers of ticks, so that it is
 /// halved by any reasonable account of how fast it was.
 const BASELINES: [usize; 3] = [20, 30, 50];
+/// Its bytes are also averaged over about this many seconds, frozen or not. Catching up only makes up for
+/// frozen time, so it hardly raises that mean.
+const SPAN: f64 = 30.0;
 /// How many free ticks it takes to know that use.
 const KNOWN_AFTER: usize = 6;
 /// A job whose use is not known runs for this many ticks at a time, to get past its backlog.
@@ -79,6 +82,12 @@ const CAPPED_TICKS: u32 = 5;
 pub struct Halver {
     /// Its use in the latest ticks that it ran for whole, as it had the tick before. Newest first.
     history: VecDeque<Speed>,
+    /// What it has used and in how many seconds, both fading over [`SPAN`].
+    lately: (Use, f64),
+    /// Their ratio at its latest free tick.
+    long_mean: Use,
+    /// Its baseline when the floor last began.
+    proven: Use,
     /// How many tasks it has, or 0 if nobody says.
     tasks: usize,
     /// For how many more ticks its use is put down to a cap.
@@ -131,8 +140,7 @@ struct Hold {
     /// Present while it uses something for which it has no baseline.
     trial: Option<Trial>,
     unmeasured: Unmeasured,
-    /// The seconds since the floor began, and since the job last ran.
-    age: f64,
+    /// The seconds since the job last ran.
     waited: f64,
     /// In and just after a long wait: the seconds since that, and the allowance that it has spent.
     comeback: Option<(f64, f64)>,
@@ -151,17 +159,22 @@ struct Trial {
 
 impl Halver {
     /// For a job whose unthrottled use an earlier agent measured.
-    pub fn knowing(unthrottled: Use) -> Self {
+    fn knowing(unthrottled: Use) -> Self {
         Self {
             history: vec![Speed { used: unthrottled, tasks: 0 }; BASELINES[0]].into(),
-            handed_over: true,
-            ..Self::default()
+            proven: unthrottled,
+            ..Self::adopted(None)
         }
+    }
+
+    /// For a job that an earlier agent ran, with the unthrottled use that it saved, if any.
+    pub fn adopted(saved: Option<Use>) -> Self {
+        saved.map_or_else(|| Self { handed_over: true, ..Self::default() }, Self::knowing)
     }
 
     /// Takes note that the keeper has stood in.
     pub fn take_over(&mut self) {
-        self.handed_over = true;
+        (self.handed_over, self.unbroken) = (true, 0);
     }
 
     /// How long the floor has yet to keep it frozen for what it has used, if at all.
@@ -182,14 +195,15 @@ impl Halver {
 
     /// Applies or lifts the floor.
     pub fn set(&mut self, on: bool) {
-        if on != self.is_on() {
+        let is_new = on != self.is_on();
+        if is_new {
             self.switch(on);
         }
-        if std::mem::take(&mut self.handed_over)
-            && let Some(hold) = &mut self.hold
-            && BYTES.iter().any(|&it| hold.best_known(self.tasks).of(it) > 0.0)
-        {
-            // Whoever held the floor before may just have let a lump through, and its debt is not handed over.
+        let handed_over = std::mem::take(&mut self.handed_over);
+        let Some(hold) = &mut self.hold else { return };
+        let moves_bytes = BYTES.iter().any(|&it| hold.best_known(self.tasks).of(it) > 0.0);
+        // Whoever held the floor before may just have let a lump through, and not lived to say so.
+        if (is_new && moves_bytes) || (handed_over && (moves_bytes || hold.trial.is_some())) {
             hold.wait(MAX_DEBT);
         }
     }
@@ -198,7 +212,8 @@ impl Halver {
         // A task that has just ended may be about to be replaced.
         let recent = self.history.iter().take(BASELINES[0]).map(|speed| speed.tasks);
         let tasks = recent.fold(self.tasks, usize::max);
-        let known = self.free_use(tasks);
+        let known = self.baseline(tasks);
+        self.proven = known.unwrap_or_default();
         self.unbroken = 0;
         self.hold = on.then(|| Hold {
             baseline: Speed { used: metered(known.unwrap_or_default()), tasks },
@@ -207,7 +222,6 @@ impl Halver {
             slice: Slice::CAUTIOUS,
             trial: known.is_none().then(Trial::default),
             unmeasured: Unmeasured::default(),
-            age: 0.0,
             waited: 0.0,
             comeback: None,
             parked: false,
@@ -230,6 +244,8 @@ impl Halver {
         self.follow_backlog(used);
         let is_free = self.unbroken > 1 && self.capped == 0 && self.backlog != Backlog::Clearing;
         let (free, tasks) = (is_free.then_some(used), self.tasks);
+        let fade = |sum: f64, rate: f64| sum * (-seconds / SPAN).exp() + rate * seconds;
+        self.lately = (self.lately.0.zip(used, fade), fade(self.lately.1, 1.0));
         match &mut self.hold {
             Some(hold) => {
                 hold.charge(seconds, ran, Speed { used, tasks }, self.catches_up);
@@ -237,7 +253,9 @@ impl Halver {
                 hold.settle();
             }
             None => {
-                free.into_iter().for_each(|used| self.history.push_front(Speed { used, tasks }));
+                let Some(used) = free else { return };
+                self.long_mean = self.lately.0.map(|sum| sum / self.lately.1);
+                self.history.push_front(Speed { used, tasks });
                 self.history.truncate(BASELINES[2]);
             }
         }
@@ -266,6 +284,7 @@ impl Halver {
         self.observe(seconds, ran, used);
         let Some(hold) = &mut self.hold else { return };
         if hold.lacks_baseline(Use { cpu, ..used }, &METERED) {
+            hold.unmeasured.ends_credit(true);
             hold.time = Pacer::owing(UNMEASURED_WAIT);
         }
         hold.parked |= hold.lacks_baseline(used, &BYTES) && hold.comeback.is_some();
@@ -308,12 +327,21 @@ impl Halver {
         if let Some(hold) = &self.hold {
             return Some(hold.best_known(self.tasks)).filter(|&known| known != Use::default());
         }
-        self.free_use(self.tasks)
+        self.baseline(self.tasks)
+    }
+
+    /// Its free use, less the bytes that may have been it catching up too gently to count as a burst.
+    fn baseline(&self, tasks: usize) -> Option<Use> {
+        let free = self.free_use(tasks)?;
+        let proven = self.long_mean.zip(self.proven, f64::max).zip(LEAST_METERED, f64::max);
+        let bytes = free.zip(proven, |free, proven| proven.max(free / CATCHING_UP).min(free));
+        Some(Use { cpu: free.cpu, ..bytes })
     }
 
     fn is_burst(&self, used: Use) -> bool {
         let baseline = self.hold.as_ref().map(|hold| hold.baseline.with(self.tasks));
-        let free = metered(baseline.or_else(|| self.free_use(self.tasks)).unwrap_or_default());
+        let free = self.free_use(self.tasks).unwrap_or_default();
+        let free = metered(free.zip(baseline.unwrap_or_default(), f64::max));
         BYTES.into_iter().any(|it| free.of(it) > 0.0 && used.of(it) > CATCHING_UP * free.of(it))
     }
 
@@ -333,7 +361,7 @@ impl Hold {
         for (pacer, resource) in self.metered.iter_mut().zip(METERED) {
             let (rate, allowed) = (used.of(resource), baseline.of(resource) * SHARES.of(resource));
             if allowed > 0.0 {
-                let is_lumpy = (catches_up || self.age < SAVING) && resource != Resource::Cpu;
+                let is_lumpy = catches_up && resource != Resource::Cpu;
                 let usual = if is_lumpy { 0.0 } else { allowed * LUMP / seconds };
                 let lump = (rate - usual).max(0.0);
                 cost = cost.max(pacer.charge(
@@ -349,7 +377,6 @@ impl Hold {
             self.slice.adapt(cost);
         }
         self.unmeasured.charge(seconds, used.zip(baseline, |rate, it| rate * f64::from(it == 0.0)));
-        self.age += seconds;
         self.waited = if ran > 0.0 { 0.0 } else { self.waited + seconds };
         self.comeback = match self.comeback {
             _ if self.waited >= LONG_WAIT => Some((0.0, 0.0)),
@@ -361,8 +388,8 @@ impl Hold {
 
     /// Has the job wait for its unmeasured bytes, once it can afford no more or its trial is over.
     fn settle(&mut self) {
-        if let Some(wait) = self.unmeasured.take_debt(self.trial.is_none()) {
-            self.wait(wait);
+        if self.unmeasured.ends_credit(self.trial.is_none()) {
+            self.wait(MAX_DEBT);
         }
     }
 

@@ -122,6 +122,12 @@ impl Job {
         }
     }
 
+    /// Starts it frozen, with the floor's debt of its earlier tasks.
+    pub fn wait(&mut self, debt: Duration) {
+        self.halver.wait(debt);
+        self.running = 0.0;
+    }
+
     pub fn is_present(&self) -> bool {
         !self.tasks.is_empty()
     }

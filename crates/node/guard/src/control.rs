@@ -248,8 +248,8 @@ impl Control {
         } else if !key.committed {
             watched.priors.iter().for_each(|&prior| self.controller.add_prior(now, key.job, prior));
             let limits = self.controller.add_best_effort(now, key.task, key.job);
-            if let Some(speed) = self.earlier_speeds.remove(&key.job) {
-                self.controller.recall(key.job, speed);
+            if self.adopting {
+                self.controller.recall(key.job, self.earlier_speeds.get(&key.job).copied());
             }
             let (group, helpers) =
                 (self.isolation.batch_job(key.job), (&self.freezer, &self.chores));
@@ -278,6 +278,9 @@ impl Control {
         self.reporter.windows.tick(now);
         let read = self.ended.extract_if(.., |_, at| self.sensors.timing.has_seen(*at));
         Vec::from_iter(read).into_iter().for_each(|(task, _)| self.forget(clocks(fleet), task));
+        if self.adopting || self.sensors.timing.is_opening() {
+            self.controller.cannot_see(now);
+        }
         let mut reading = self.sensors.read(fleet, (now, elapsed), |task, records, busy| {
             self.reporter.add(task, records, busy)
         });

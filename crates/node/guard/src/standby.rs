@@ -89,7 +89,7 @@ impl Standby {
         }
         let speeds = speeds::load(speeds);
         for (id, job) in &mut jobs {
-            job.halver = speeds.get(id).copied().map(Halver::knowing).unwrap_or_default();
+            job.halver = Halver::adopted(speeds.get(id).copied());
             job.halver.set(true);
             job.is_stopping = job.brake.tasks.iter().copied().any(&is_stopping);
             job.brake.freeze();

@@ -97,7 +97,7 @@ fn so_is_one_that_does_so_before_it_was_ever_seen_to_burst() {
     let mut halver = Halver::default();
     job.run(&mut halver, 60);
     halver.set(true);
-    let mut work = job.run(&mut halver, 100);
+    let mut work = job.run(&mut halver, 200);
     job.speed = 1e6;
     work.extend(job.run(&mut halver, 100));
     let most = most_of_any_5_seconds(&work);
@@ -193,12 +193,52 @@ fn nor_does_one_that_cuts_its_trial_short() {
     let mut job = Steady { catches_up: 1.0, speed: 1e6, every: 1, backlog: 0.0, ticks: 0 };
     let (mut halver, mut work) = (Halver::default(), Vec::new());
     for _ in 0..20 {
-        halver = halver.unthrottled().map(Halver::knowing).unwrap_or_default();
+        halver = Halver::adopted(halver.unthrottled());
         halver.set(true);
         work.extend(job.run(&mut halver, 6));
     }
     let most = most_of_any_5_seconds(&work);
     assert!(most <= 0.5, "it kept {most}");
+}
+
+#[test]
+fn nor_do_agents_that_die_before_they_have_saved_its_speed() {
+    for (mut job, ticks) in jobs().flat_map(|job| [20, 30, 50].map(|ticks| (job, ticks))) {
+        let mut work = Vec::new();
+        for _ in 0..5 {
+            let mut halver = Halver::adopted(None);
+            halver.set(true);
+            work.extend(job.run(&mut halver, ticks));
+        }
+        let kept = work.iter().sum::<f64>() / (0.1 * work.len() as f64);
+        assert!(kept <= 0.5, "{job:?} kept {kept}");
+    }
+}
+
+#[test]
+fn catching_up_gently_after_one_breach_does_not_raise_its_share_of_the_next() {
+    for (catches_up, gap) in [2.0, 1e9].into_iter().flat_map(|it| [15, 35, 60].map(|n| (it, n))) {
+        let mut job = Steady { catches_up, speed: 1.7, every: 1, backlog: 0.0, ticks: 0 };
+        let mut halver = Halver::default();
+        job.run(&mut halver, 100);
+        for _ in 0..5 {
+            halver.set(true);
+            let most = most_of_any_5_seconds(&job.run(&mut halver, 200));
+            assert!((0.25..=0.5).contains(&most), "{job:?} kept {most} after {gap} free ticks");
+            halver.set(false);
+            job.run(&mut halver, gap);
+        }
+    }
+}
+
+#[test]
+fn no_backlog_gets_out_in_the_first_ten_seconds() {
+    for mut job in jobs() {
+        let mut halver = Halver::default();
+        job.run(&mut halver, 60);
+        halver.set(true);
+        assert_eq!(job.run(&mut halver, 100).iter().sum::<f64>(), 0.0, "{job:?}");
+    }
 }
 
 #[test]

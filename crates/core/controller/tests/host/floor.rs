@@ -99,6 +99,23 @@ fn a_restarted_or_paused_agent_holds_it_until_two_good_windows() {
 }
 
 #[test]
+fn a_new_agent_counts_no_window_as_good_that_it_could_not_see() {
+    let mut world = busy_host(1000.0);
+    world.controller = Controller::new(world.now, true);
+    for _ in 0..60 {
+        world.controller.cannot_see(world.now);
+        world.run(0.1);
+        assert_eq!(world.controller.throttle(), Throttle::Floor);
+        assert!(world.controller.health().at(world.now, &|_| true).is_err());
+    }
+    world.add_service(Duration::ZERO);
+    world.run(1.8);
+    assert_eq!(world.controller.throttle(), Throttle::Floor);
+    world.run(1.7);
+    assert_eq!(world.controller.throttle(), Throttle::None);
+}
+
+#[test]
 fn a_task_that_exits_is_still_judged_on_its_last_windows() {
     let mut world = busy_host(1000.0);
     world.delay = SLOW;

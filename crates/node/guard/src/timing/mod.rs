@@ -396,6 +396,12 @@ impl Timing {
         }
     }
 
+    /// Whether ports are watched, and the tap is still to be opened.
+    pub fn is_opening(&self) -> bool {
+        let state = self.0.state.lock();
+        state.tap.is_none() && !state.refused && !state.tasks.is_empty()
+    }
+
     /// Whether packets may not be read.
     pub fn is_refused(&self) -> bool {
         self.0.state.lock().refused

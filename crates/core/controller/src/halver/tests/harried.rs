@@ -83,7 +83,7 @@ impl Harried {
     }
 
     fn restart_agent(&mut self) {
-        self.halver = self.halver.unthrottled().map(Halver::knowing).unwrap_or_default();
+        self.halver = Halver::adopted(self.halver.unthrottled());
         self.backlog += self.random.random_range(0.0..1.0);
     }
 

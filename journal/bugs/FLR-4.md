@@ -1,0 +1,11 @@
+# FLR-4: a lump is paid for afterwards
+
+**Found by** a model tester, with real processes. It is eased, and still open.
+
+**How it showed.** A sender with no bound on its backlog moved 5 to 7 s of work in one short run, and so kept 75 to 94% of a breach.
+
+**Cause.** The floor meters a run after it has ended, and one run of 10 ms can move any backlog.
+
+**Tried.** [Waiting first](FLR-1.md) lets no lump out in the floor's first 10 s. One can still come later. Freezing such jobs for the whole breach deadlocks a service that waits for their lock file.
+
+**Test.** [RFL-2](RFL-2.md) has the same cause, and its test is expected to fail.
