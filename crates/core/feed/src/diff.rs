@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{TaskId, Version};
-use tailbound_wire::{Amendment, Assignment, TaskAssignment, VolumeId};
+use tailbound_wire::{Amendment, Assignment, Removal, TaskAssignment, VolumeId};
 
 /// It names its predecessor, so it can be applied to nothing else.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct AssignmentDiff {
     changed: BTreeMap<TaskId, TaskAssignment>,
     removed: Vec<TaskId>,
     /// All of them: they are few, and soon done.
-    removals: Vec<VolumeId>,
+    removals: Vec<Removal>,
     sources: Vec<VolumeId>,
     #[serde(default)]
     roll_call: u64,

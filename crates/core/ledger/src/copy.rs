@@ -26,6 +26,9 @@ pub struct Volume {
     pub names: Vec<String>,
     pub(crate) on_disk: OnDisk,
     pub(crate) state: CopyState,
+    /// The last epoch in which a task is known to have run on it, or on a folder that it replaced.
+    /// Serials order the folders of one history only: after a restore a replica may go on under a low one.
+    pub(crate) used_in: u64,
 }
 
 /// What its host is known to have.

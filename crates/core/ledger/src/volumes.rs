@@ -2,8 +2,8 @@
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, JobKey};
-use tailbound_wire::{Source, VolumeId, VolumeUse};
+use tailbound_model::{HostName, JobKey, Mono};
+use tailbound_wire::{Removal, Source, VolumeId, VolumeUse};
 
 use crate::{
     Host, HostId, Job, Ledger, Rollout, Standing, Task, Volume, VolumeRole,
@@ -45,6 +45,8 @@ pub(crate) struct HostReport {
     pub parent: Option<String>,
     /// The folders that a process has there which is no task of this ledger.
     pub lingering: Vec<VolumeId>,
+    /// Its last question about its orders to delete, which they repeat as the answer.
+    pub question: Mono,
 }
 
 impl Volumes {
@@ -84,6 +86,11 @@ impl Volumes {
 
     pub(crate) fn home(&self, job: &JobKey, replica: u32) -> Option<&Volume> {
         self.of(job, Some(replica)).find(|volume| volume.role() == VolumeRole::Home)
+    }
+
+    /// The last epoch in which the replica is known to have run on any folder.
+    pub(crate) fn last_used_in(&self, job: &JobKey, replica: u32) -> u64 {
+        self.of(job, Some(replica)).map(|it| it.used_in).max().unwrap_or(0)
     }
 
     /// The home that is arriving as a copy of `source`.
@@ -136,8 +143,10 @@ impl Ledger {
     }
 
     /// The folders that `host` is told to delete.
-    pub(crate) fn deletions_on(&self, host: HostId) -> impl Iterator<Item = VolumeId> {
-        self.volumes.on(host).filter(|it| it.state == CopyState::Removing).flat_map(Volume::folders)
+    pub(crate) fn deletions_on(&self, host: HostId) -> impl Iterator<Item = Removal> {
+        let answers = self.volumes.reports.get(&host).map(|it| it.question).unwrap_or_default();
+        let doomed = self.volumes.on(host).filter(|it| it.state == CopyState::Removing);
+        doomed.flat_map(Volume::folders).map(move |id| Removal { id, answers })
     }
 
     /// The folders that `host` is told to checksum.

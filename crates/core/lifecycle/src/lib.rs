@@ -10,6 +10,7 @@ mod health;
 mod limits;
 mod load_limit;
 mod load_search;
+mod removals;
 mod room;
 mod standby;
 mod task;
@@ -29,6 +30,7 @@ pub use crate::copies::{CopyCheck, check_copy};
 pub use health::{Answer, Purpose, Reply};
 pub use limits::Reached;
 pub use load_search::{LoadSearch, Step, StepOutcome};
+pub use removals::{RemovalStep, Removals};
 use task::Task;
 pub use weight::{Company, Overrun, job_weights};
 

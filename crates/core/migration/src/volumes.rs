@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
+use tailbound_model::Mono;
 use tailbound_wire::Source;
 
 use crate::{
@@ -47,6 +48,7 @@ pub fn fold_notes(ledger: &mut Value, notes: &Notes) {
         entry.remove("role");
         entry.remove("made");
         entry.set("state", state);
+        entry.set("used_in", 0_u64);
         entry.set(
             "on_disk",
             match notes.moved_from.get(&volume.key()) {
@@ -63,6 +65,7 @@ pub fn fold_notes(ledger: &mut Value, notes: &Notes) {
         report.set("epoch", if notes.reported.contains(host) { epoch } else { 0 });
         report.set("parent", parents.get(host));
         report.set("lingering", notes.lingering.get(host).cloned().unwrap_or_default());
+        report.set("question", Mono(0));
         (host, report)
     });
     volumes.set("reports", BTreeMap::from_iter(reports));

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::JobKey;
+use tailbound_model::{JobKey, Mono};
 
 /// The folder that holds all the volumes of one replica. Its text is the folder's name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -54,6 +54,15 @@ pub struct VolumeUse {
     pub source: Option<Source>,
 }
 
+/// An order to delete a folder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Removal {
+    /// Which.
+    pub id: VolumeId,
+    /// The last [`Holdings::question`] that the servers have had. The order stood after that.
+    pub answers: Mono,
+}
+
 /// What the copy that a move names must be equal to.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {
@@ -100,4 +109,8 @@ pub struct Holdings {
     pub running: Vec<VolumeId>,
     /// Those on which a task that is not in its assignment still has a process.
     pub lingering: Vec<VolumeId>,
+    /// Those that a task has run on since some restore, each with the last epoch in which one did.
+    pub used_in: Vec<(VolumeId, u64)>,
+    /// When it last asked whether its orders to delete still stand, by its own clock.
+    pub question: Mono,
 }

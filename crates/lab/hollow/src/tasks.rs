@@ -99,7 +99,8 @@ impl Tasks {
 
     /// It has no folders. It says so to restored servers, and to those that want one deleted.
     pub fn holdings(&self, assignment: &Assignment) -> Option<Notice> {
-        let (epoch, deleted) = (assignment.version.epoch, assignment.removals.clone());
+        let epoch = assignment.version.epoch;
+        let deleted = Vec::from_iter(assignment.removals.iter().map(|it| it.id.clone()));
         let known = self.versions.back().map_or(0, |(_, held)| held.epoch);
         (known != epoch || !deleted.is_empty()).then(|| {
             let kind =

@@ -1,6 +1,10 @@
 //! A replica keeps its latest data through moves, removals and restores that know of neither.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use tailbound_client::api::Task;
 use tailbound_devcluster::Cluster;
@@ -34,6 +38,12 @@ async fn take_along(cluster: &Cluster, folder: &str, (host, parent): (&str, &str
     stop(cluster, "db").await;
     assert!(Command::new("cp").args(["-a", folder, parent]).status().unwrap().success());
     order(cluster, &format!("volume move db --replica 0 --to {host}"));
+}
+
+async fn back_up(cluster: &Cluster, scratch: &Scratch) -> PathBuf {
+    let backup = scratch.path("backup");
+    fs::write(&backup, cluster.client().snapshot().await.unwrap()).unwrap();
+    backup
 }
 
 pub fn restore(cluster: &mut Cluster, backup: &Path) {
@@ -83,6 +93,27 @@ async fn a_replica_does_not_start_on_a_copy_that_broke_off() {
     fs::remove_file(copy.join("data/starts")).unwrap();
     scratch.submit(&cluster, "db", WRITER, FIELDS).await;
     until_refused(&cluster, "data has 1 files of 0 bytes here, and has 2 files").await;
+}
+
+/// A disk snapshot keeps inodes, and so does a rename.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_copy_is_refused_though_it_has_the_originals_inodes() {
+    let (cluster, scratch) = start(2).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    let first = until_starts(&cluster, "db", 1).await;
+    let hosts = hosts(&cluster).await;
+    let parent = parents(&cluster, &scratch, hosts).await.remove(1);
+    take_along(&cluster, &first, (hosts[1], &parent)).await;
+    let copy = Path::new(&parent).join(Path::new(&first).file_name().unwrap());
+    fs::write(copy.join("data/extra"), "").unwrap();
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    until_refused(&cluster, "data has 3 files").await;
+
+    // The source has been read by now.
+    fs::remove_file(format!("{first}/data/starts")).unwrap();
+    fs::remove_dir_all(&copy).unwrap();
+    fs::rename(&first, &copy).unwrap();
+    until_refused(&cluster, "data has 1 files of 0 bytes here").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -409,4 +440,57 @@ async fn after_a_restore_a_job_has_not_stopped_while_a_process_that_the_backup_l
     stop(&cluster, "db").await;
     let remove = async || (tailbound(&cluster, "volume remove db").0 == 0).then_some(());
     eventually("the removal", remove).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_reaches_its_host_only_after_a_restore_deletes_nothing() {
+    let (mut cluster, scratch) = start(1).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    let folder = until_starts(&cluster, "db", 1).await;
+    ready_task(&cluster, "db").await;
+    stop(&cluster, "db").await;
+    let backup = back_up(&cluster, &scratch).await;
+    cluster.pause("host-1").unwrap();
+    order(&cluster, "volume remove db");
+    assert!(order(&cluster, "volume list db").contains("removing"));
+
+    restore(&mut cluster, &backup);
+    cluster.resume("host-1").unwrap();
+    let resume = async || (tailbound(&cluster, "volume resume").0 == 0).then_some(());
+    eventually("the host's report", resume).await;
+    assert!(Path::new(&folder).join("data/starts").exists());
+
+    order(&cluster, "volume remove db");
+    eventually("the new order", async || (!Path::new(&folder).exists()).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_restore_does_not_resume_on_the_copy_that_a_replica_left_at_the_first() {
+    let (mut cluster, scratch) = start(2).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    let first = until_starts(&cluster, "db", 1).await;
+    let hosts = hosts(&cluster).await;
+    let parents = parents(&cluster, &scratch, hosts).await;
+    let backup = back_up(&cluster, &scratch).await;
+    take_along(&cluster, &first, (hosts[1], &parents[1])).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    until_starts(&cluster, "db", 2).await;
+    stop(&cluster, "db").await;
+
+    cluster.kill(hosts[1]).unwrap();
+    restore(&mut cluster, &backup);
+    let force = async || (tailbound(&cluster, "volume resume --force").0 == 0).then_some(());
+    eventually("the server", force).await;
+    let starts = || fs::read_to_string(format!("{first}/data/starts")).unwrap().lines().count();
+    eventually("a write to the first folder", async || (starts() >= 2).then_some(())).await;
+    stop(&cluster, "db").await;
+
+    restore(&mut cluster, &backup);
+    cluster.restart(hosts[1]).unwrap();
+    let asks = async || {
+        let (code, said) = tailbound(&cluster, "volume resume");
+        assert_ne!(code, 0, "{said}");
+        said.contains("may be newer").then_some(())
+    };
+    eventually("the refusal to choose", asks).await;
 }

@@ -222,14 +222,15 @@ impl Ledger {
             _ => CopyState::Spare,
         }));
         let id = self.next_volume_id(job, replica);
+        let last_used_in = self.volumes.last_used_in(job, replica);
         there.iter().for_each(|it| self.strike(it));
         let on_disk = OnDisk::Copied(folders.iter().map(|id| id.serial).collect());
         // To move a home on does not say that it is the latest data, as to name a copy does.
-        let state = match chosen.is_unconfirmed() && serial.is_none() && !unverified {
-            true => CopyState::Unconfirmed(Some(Move { from, source })),
-            false => CopyState::Arriving(Move { from, source }),
+        let (state, used_in) = match chosen.is_unconfirmed() && serial.is_none() && !unverified {
+            true => (CopyState::Unconfirmed(Some(Move { from, source })), chosen.used_in),
+            false => (CopyState::Arriving(Move { from, source }), last_used_in),
         };
-        let moved = Volume { id, host, on_disk, state, ..chosen };
+        let moved = Volume { id, host, on_disk, state, used_in, ..chosen };
         self.record_volume(
             &moved,
             if unverified { "were moved here, unverified" } else { "were moved here" },

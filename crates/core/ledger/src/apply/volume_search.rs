@@ -35,6 +35,10 @@ impl Ledger {
             report.parent = Some(held.parent.clone());
         }
         (report.epoch, report.lingering) = (held.epoch, held.lingering.clone());
+        let asks = std::mem::replace(&mut report.question, held.question) != held.question;
+        if asks && self.deletions_on(host).next().is_some() {
+            self.reassign(host);
+        }
         if !held.cluster.is_empty() {
             self.volumes.marks.insert(held.cluster.clone());
         }
@@ -53,6 +57,8 @@ impl Ledger {
     fn check_off(&mut self, volume: Volume, held: &Holdings) {
         let seen = volume.folders().find(|id| held.volumes.binary_search(id).is_ok());
         let is_gone = volume.on_disk != OnDisk::Made || held.deleted.contains(&volume.id);
+        let used_in = seen.as_ref().map_or(0, |id| last_use(held, id)).max(volume.used_in);
+        let volume = Volume { used_in, ..volume };
         match seen {
             Some(id) if id == volume.id => self.update(Volume { on_disk: OnDisk::Made, ..volume }),
             Some(id) => self.update(Volume { on_disk: OnDisk::Copied(vec![id.serial]), ..volume }),
@@ -70,14 +76,15 @@ impl Ledger {
         }
         let mark = held.foreign.iter().find(|(foreign, _)| foreign == id).map(|(_, mark)| mark);
         let is_own = mark.is_none_or(|mark| self.volumes.marks.contains(mark));
+        let used_in = last_use(held, id);
         let gives_way = |other: &Volume| match other.role() {
             VolumeRole::Spare if other.was_found() => true,
             VolumeRole::Home if !other.is_unconfirmed() => false,
-            _ => other.id < *id,
+            _ => other.id < *id && other.used_in <= used_in,
         };
         let is_latest = may_have_lost && is_own && copies().all(gives_way);
         let (id, names, on_disk) = (id.clone(), Vec::new(), OnDisk::Made);
-        let volume = Volume { id, host, names, on_disk, state: CopyState::Spare };
+        let volume = Volume { id, host, names, on_disk, state: CopyState::Spare, used_in };
         self.record_volume(&volume, "were found");
         self.volumes.put(volume.clone());
         if is_latest {
@@ -136,15 +143,15 @@ impl Ledger {
             ));
         }
         // Serials do not tell if the home was only copied and never used.
-        let may_be_newer = |spare: &&Volume| match self
-            .volumes
-            .home(&spare.id.job, spare.id.replica)
-        {
-            _ if spare.role() != VolumeRole::Spare => false,
-            None => spare.was_found(),
-            Some(home) if home.is_unconfirmed() => !has_order || home.folder() <= spare.folder(),
-            Some(home) => spare.was_found() && home.id < spare.id,
-        };
+        let may_be_newer =
+            |spare: &&Volume| match self.volumes.home(&spare.id.job, spare.id.replica) {
+                _ if spare.role() != VolumeRole::Spare => false,
+                None => spare.was_found(),
+                Some(home) if home.is_unconfirmed() => {
+                    !has_order || home.folder() <= spare.folder() || home.used_in < spare.used_in
+                }
+                Some(home) => spare.was_found() && home.id < spare.id,
+            };
         let copies = self.volumes_from(None).filter(may_be_newer);
         if let Some(copies) =
             listed(copies.map(|it| format!("{} on {}", it.id, self.host(it.host).name())))
@@ -160,4 +167,9 @@ impl Ledger {
             self.missing_lists()?
         ))
     }
+}
+
+/// The last epoch in which a task ran on the folder `id`.
+fn last_use(held: &Holdings, id: &VolumeId) -> u64 {
+    held.used_in.iter().find(|(used, _)| used == id).map_or(0, |(_, epoch)| *epoch)
 }

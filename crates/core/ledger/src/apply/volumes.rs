@@ -56,7 +56,8 @@ impl Ledger {
         let mut volume = self.volumes.home(&name, task.index).cloned().unwrap_or_else(|| {
             let id = self.next_volume_id(&name, task.index);
             let (names, on_disk, state) = (Vec::new(), OnDisk::Unmade, CopyState::Current);
-            let volume = Volume { id, host: task.host, names, on_disk, state };
+            let used_in = self.volumes.last_used_in(&name, task.index);
+            let volume = Volume { id, host: task.host, names, on_disk, state, used_in };
             self.record_volume(&volume, "were created");
             volume
         });

@@ -66,6 +66,22 @@ fn a_surge_gets_its_replicas_at_once_keeps_them_while_it_lasts_and_then_loses_th
     }
 }
 
+#[test]
+fn a_stop_and_an_edit_do_not_make_an_added_replicas_volumes_unused() {
+    let mut world = World::new(5, 6.0);
+    world.accept(&format!("db db; {FILE}; volumes = ['data']"));
+    world.run(2);
+    serve(&mut world, &["db"], (180, 25), 45);
+    serve(&mut world, &["db"], (360, 25), 60);
+    let grown = world.tasks("db").len();
+    crate::volumes::stop(&mut world);
+    world.run(5);
+    world.accept(&format!("db edited; {FILE}; volumes = ['data']"));
+    world.run(5);
+    assert!(world.tasks("db").len() < grown);
+    assert_eq!(world.ledger.volumes_from(None).filter(|it| !it.is_unused()).count(), grown);
+}
+
 /// Like [`serve`], for two versions of `shop`. The second's replicas are late beyond `limit`.
 fn serve_both(world: &mut World, (rate, limit): (u32, u32), seconds: u32) -> u32 {
     let second = |_| {

@@ -5,12 +5,12 @@ use tailbound_ledger::{
     VolumeRole::{Home, Removing, Spare},
 };
 use tailbound_migration::Stored;
-use tailbound_model::{Secret, UnixMillis, Version};
+use tailbound_model::{Mono, Secret, UnixMillis, Version};
 use tailbound_planner::Request;
 use tailbound_wire::{Checksums, Holdings, Notice, NoticeKind, Source, VolumeId, VolumeUse};
 
 use crate::{
-    volumes::{DB, assert_single, holding, order, report, stop, volumes},
+    volumes::{DB, assert_single, holding, order, removals, report, stop, volumes},
     world::{World, submit},
 };
 
@@ -85,10 +85,6 @@ fn move_and_run(world: &mut World, to: &str) {
     stop_and_move(world, to);
     world.accept(DB);
     world.run(5);
-}
-
-fn removals(world: &World, host: &str) -> Vec<VolumeId> {
-    world.ledger.assignment(world.host(host)).removals
 }
 
 /// The folder of the one task that the host is told of.
@@ -372,6 +368,23 @@ fn an_order_to_delete_outlives_neither_a_restore_nor_its_host() {
 }
 
 #[test]
+fn only_servers_of_its_own_epoch_answer_a_hosts_question_about_a_removal() {
+    let (mut world, first) = on_h1();
+    stop(&mut world);
+    world.run(2);
+    world.ledger.begin_epoch(1);
+    accepted(resume(&mut world, true));
+    accepted(order(&mut world, REMOVE));
+    for (epoch, answers) in [(0, Mono(0)), (1, Mono(7))] {
+        let before = world.host("h1").assignment_index;
+        let held = holding(&world, std::slice::from_ref(&first));
+        report(&mut world, "h1", |_| Holdings { epoch, question: Mono(7), ..held });
+        let told = world.ledger.assignment(world.host("h1"));
+        assert_eq!((told.removals[0].answers, told.version.index > before), (answers, epoch == 1));
+    }
+}
+
+#[test]
 fn a_homes_disk_in_another_host_is_removed_only_by_its_number() {
     for is_dead in [true, false] {
         let (mut world, first) = on_h1();
@@ -568,6 +581,28 @@ fn after_a_restore_a_replica_follows_a_move_that_the_backup_lacks() {
     world.run_checking(10, |world| assert_single(world, "db"));
     let VolumeUse { id, held, .. } = given(&world, "h3");
     assert_eq!((id, held, world.ready("db")), (third, false, vec!["h3".into()]));
+}
+
+#[test]
+fn after_a_restore_the_operator_chooses_between_the_highest_copy_and_the_last_used() {
+    for hosts in [["h1", "h2"], ["h2", "h1"]] {
+        let (mut world, first) = on_h1();
+        stop(&mut world);
+        world.run(2);
+        world.ledger.begin_epoch(2);
+        has(&mut world, "h3", &[]);
+        for host in hosts {
+            let (id, epoch) = if host == "h1" { (first.clone(), 1) } else { (later(&first), 0) };
+            let used_in = vec![(id.clone(), epoch)];
+            report(&mut world, host, |world| Holdings { used_in, ..holding(world, &[id]) });
+        }
+        refused(resume(&mut world, false), "may be newer");
+        accepted(order(&mut world, move_copy("h1", &first)));
+        // To keep the current folder over a higher one takes `--force`.
+        accepted(resume(&mut world, hosts[0] == "h1"));
+        assert!(volumes(&world).contains(&(0, "h1".into(), Home)));
+        refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+    }
 }
 
 #[test]

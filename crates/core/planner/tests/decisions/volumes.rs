@@ -53,6 +53,10 @@ pub fn with_db(job: &str) -> (World, String) {
     (world, home)
 }
 
+pub fn removals(world: &World, host: &str) -> Vec<VolumeId> {
+    world.ledger.assignment(world.host(host)).removals.into_iter().map(|it| it.id).collect()
+}
+
 #[test]
 fn reserved_replicas_are_replaced_in_place_one_at_a_time_with_no_room_or_port_to_spare() {
     let mut world = World::new(3, 4.0);
@@ -266,7 +270,7 @@ fn only_what_no_replica_needs_is_removed_and_its_host_is_told_until_it_has_done_
     assert!(matches!(order(&mut world, remove(false)), Outcome::Refused(Refusal::InUse(_))));
     order(&mut world, remove(true));
     let (_, host, role) = volumes(&world).remove(1);
-    let removals = |world: &World| world.ledger.assignment(world.host(&host)).removals;
+    let removals = |world: &World| removals(world, &host);
     assert_eq!((role, removals(&world).len()), (VolumeRole::Removing, 1));
 
     // The same replica, added again at once, gets another folder.

@@ -78,7 +78,7 @@ impl Volumes {
         if self.epoch.replace(assignment.version.epoch) != self.epoch {
             self.running = machine.volumes_in_use().map(|(_, id)| id.clone()).collect();
         }
-        self.removals.clone_from(&assignment.removals);
+        self.removals = assignment.removals.iter().map(|it| it.id.clone()).collect();
         self.sources.retain(|id, _| assignment.sources.contains(id));
         for id in &assignment.sources {
             self.sources.entry(id.clone()).or_insert_with(|| io.now + io.between(0..1500));

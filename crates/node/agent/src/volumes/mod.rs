@@ -5,11 +5,13 @@
 //! JOB.REPLICA.SERIAL/NAME/       one volume, which the job's user owns
 //! JOB.REPLICA.SERIAL/.made/NAME  what that was when a task last started on it
 //! JOB.REPLICA.SERIAL/.cluster    which cluster last ran a task on them
+//! JOB.REPLICA.SERIAL/.epoch      in which epoch it did, if it had been restored by then
 //! JOB.REPLICA.SERIAL/.arrived    the folder's own name, once the copy that a move made was accepted
 //! ```
 
 mod contents;
 mod disks;
+mod epoch;
 mod place;
 mod replica;
 mod sources;
@@ -26,10 +28,10 @@ use place::write_or_warn;
 pub use place::{Place, default_parent};
 use replica::{Loss, Replica};
 use sources::Sources;
-use tailbound_lifecycle::{CopyCheck, check_copy};
+use tailbound_lifecycle::{CopyCheck, RemovalStep, Removals, check_copy};
 use tailbound_model::Mono;
 use tailbound_wire::{
-    Assignment, Checksums, Holdings, Notice, NoticeKind, Source, TaskAssignment, VolumeId,
+    Assignment, Checksums, Desired, Holdings, Notice, NoticeKind, Source, TaskAssignment, VolumeId,
     VolumeUse,
 };
 use tokio::task::JoinHandle;
@@ -60,13 +62,15 @@ pub struct Volumes {
     epoch: Option<u64>,
     /// Those that had a live process when that epoch's first assignment came.
     running: Vec<VolumeId>,
+    /// Those of them that the servers have not yet let go on.
+    undecided: Vec<VolumeId>,
     /// Those that a process still has whose task the servers do not know.
     lingering: Vec<VolumeId>,
     /// What the servers want deleted.
-    removals: Vec<VolumeId>,
+    removals: Removals,
     deleting: Option<JoinHandle<()>>,
-    /// What was last to be deleted, and when that began.
-    doomed: (Vec<VolumeId>, Mono),
+    /// What was last to be deleted.
+    doomed: Vec<VolumeId>,
     /// Whether the servers may not know what is here.
     unreported: bool,
     /// What they were last told is.
@@ -85,6 +89,7 @@ impl Volumes {
             cluster,
             epoch,
             running,
+            undecided: Vec::new(),
             lingering: Vec::new(),
             removals,
             deleting,
@@ -177,6 +182,7 @@ impl Volumes {
             // Without it a folder is only not taken up again by itself after a restore.
             write_or_warn(&folder.join(CLUSTER), self.cluster.as_bytes());
         }
+        self.unreported |= self.epoch.is_some_and(|it| epoch::note(&folder, it));
         replica.note(names, false);
         Ok(names.iter().map(|name| (name.clone(), folder.join(name))).collect())
     }
@@ -230,9 +236,9 @@ impl Volumes {
             volume.moved_from.iter().map(|&serial| VolumeId { serial, ..volume.id.clone() });
         let mut folder = parent.join(volume.id.to_string());
         for id in [volume.id.clone()].into_iter().chain(earlier) {
-            let is_going = self.deleting.is_some() && self.doomed.0.contains(&id);
+            let is_going = self.deleting.is_some() && self.doomed.contains(&id);
             ensure!(!is_going, "the host is still deleting {id}");
-            if id == volume.id || !self.removals.contains(&id) {
+            if id == volume.id || !self.removals.is_ordered(&id) {
                 folder = parent.join(id.to_string());
                 if folder.try_exists().with_context(|| format!("cannot look for {id}"))? {
                     break;
@@ -260,10 +266,26 @@ impl Volumes {
     pub fn handle_assignment(&mut self, assignment: &Assignment, running: Option<Vec<VolumeId>>) {
         self.epoch = Some(assignment.version.epoch);
         if let Some(running) = running {
+            self.undecided.clone_from(&running);
             (self.running, self.unreported) = (running, true);
         }
-        self.removals.clone_from(&assignment.removals);
+        self.note_survivors(assignment);
+        self.removals.handle_assignment(&assignment.removals);
         self.sources.handle_assignment(&assignment.sources);
+    }
+
+    /// A process that is let go on after a restore uses its folder in the new epoch, with no launch.
+    fn note_survivors(&mut self, assignment: &Assignment) {
+        let goes_on = |id: &mut VolumeId| {
+            let wanted = assignment.tasks.values().filter(|it| it.desired == Desired::Run);
+            wanted.filter_map(|it| it.volume.as_ref()).any(|it| it.id == *id && !it.held)
+        };
+        for id in self.undecided.extract_if(.., goes_on) {
+            if let Ok(parent) = self.place.claim() {
+                let folder = parent.join(id.to_string());
+                self.unreported |= epoch::note(&folder, assignment.version.epoch);
+            }
+        }
     }
 
     pub fn note_lingering(&mut self, lingering: Vec<VolumeId>) {
@@ -278,11 +300,14 @@ impl Volumes {
             return Some(Notice { kind, job: None, evidence: String::new() });
         }
         self.unreported |= self.deleting.take_if(|work| work.is_finished()).is_some();
-        let doomed: Vec<_> = self.removals.iter().filter(|id| !in_use(id)).cloned().collect();
-        let (earlier, began) = &self.doomed;
-        let is_due = |id| !earlier.contains(id) || now.since(*began) >= RETRY_AFTER;
-        let deletes = self.deleting.is_none() && doomed.iter().any(is_due);
-        if !(deletes || self.unreported) || now < self.next_look {
+        if self.deleting.is_none() {
+            match self.removals.poll(now, &in_use) {
+                Some(RemovalStep::Ask) => self.unreported = true,
+                Some(RemovalStep::Delete(doomed)) => self.begin_deleting(doomed),
+                None => {}
+            }
+        }
+        if !self.unreported || now < self.next_look {
             return None;
         }
         self.next_look = now + LOOK_AGAIN;
@@ -291,22 +316,20 @@ impl Volumes {
             Err(_) if self.place.is_nowhere() => None,
             Err(_) => return None,
         };
-        let holdings = match self.unreported {
-            true => Some(self.holdings(parent, &doomed)?),
-            false => None,
-        };
-        if let Some(parent) = parent.filter(|_| deletes) {
-            let folders: Vec<_> = doomed.iter().map(|id| parent.join(id.to_string())).collect();
-            self.deleting = Some(tokio::task::spawn_blocking(move || delete(&folders)));
-        }
-        if deletes {
-            self.doomed = (doomed, now);
-        }
+        let doomed = self.doomed.iter().filter(|id| self.removals.is_ordered(id) && !in_use(id));
+        let holdings = self.holdings(parent, &Vec::from_iter(doomed.cloned()))?;
         self.next_look = now;
-        let holdings = holdings?;
         (self.unreported, self.reported) = (false, holdings.volumes.clone());
         let kind = NoticeKind::Holdings(Box::new(holdings));
         Some(Notice { kind, job: None, evidence: String::new() })
+    }
+
+    /// Without the disk, the orders wait until they are asked about again.
+    fn begin_deleting(&mut self, doomed: Vec<VolumeId>) {
+        let Ok(parent) = self.place.claim() else { return };
+        let folders: Vec<_> = doomed.iter().map(|id| parent.join(id.to_string())).collect();
+        self.deleting = Some(tokio::task::spawn_blocking(move || delete(&folders)));
+        self.doomed = doomed;
     }
 
     /// What is here, unless the disk does not say.
@@ -314,6 +337,7 @@ impl Volumes {
         let (epoch, cluster, running) = (self.epoch?, self.cluster.clone(), self.running.clone());
         let lingering = self.lingering.clone();
         let mut holdings = Holdings { epoch, cluster, running, lingering, ..Holdings::default() };
+        holdings.question = self.removals.question();
         let Some(parent) = parent else { return Some(holdings) };
         holdings.parent = parent.display().to_string();
         let entries = match fs::read_dir(parent) {
@@ -331,6 +355,10 @@ impl Volumes {
         volumes.sort_unstable();
         let marks = volumes.iter().map(|id| (id.clone(), mark_of(&parent.join(id.to_string()))));
         holdings.foreign = marks.filter(|(_, mark)| *mark != self.cluster).collect();
+        // A note that cannot be read may name any epoch up to this one.
+        let used_in = |id: &VolumeId| epoch::noted(&parent.join(id.to_string())).unwrap_or(epoch);
+        let uses = volumes.iter().map(|id| (id.clone(), used_in(id)));
+        holdings.used_in = uses.filter(|(_, epoch)| *epoch > 0).collect();
         holdings.deleted =
             Vec::from_iter(doomed.iter().filter(|id| !volumes.contains(id)).cloned());
         if !holdings.deleted.is_empty() {
