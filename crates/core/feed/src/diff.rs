@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{TaskId, Version};
-use tailbound_wire::{Amendment, Assignment, Removal, TaskAssignment, VolumeId};
+use tailbound_wire::{Amendment, Assignment, ReadOrder, Removal, TaskAssignment};
 
 /// It names its predecessor, so it can be applied to nothing else.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct AssignmentDiff {
     removed: Vec<TaskId>,
     /// All of them: they are few, and soon done.
     removals: Vec<Removal>,
-    sources: Vec<VolumeId>,
+    sources: Vec<ReadOrder>,
     #[serde(default)]
     roll_call: u64,
     #[serde(default)]

@@ -11,6 +11,7 @@
 //! An order to remove leads to `Removing`, and a restore takes every reason to delete away again.
 
 use serde::{Deserialize, Serialize};
+use tailbound_model::Version;
 use tailbound_wire::{Source, VolumeId};
 
 use crate::HostId;
@@ -69,6 +70,9 @@ pub(crate) struct Move {
     /// The serial and host of the folder that was copied, unless it was chosen where it lay.
     pub from: Option<(u64, HostId)>,
     pub source: Source,
+    /// When it was last ordered. Earlier formats did not say.
+    #[serde(default)]
+    pub ordered: Version,
 }
 
 /// What a [`Volume`] is for.

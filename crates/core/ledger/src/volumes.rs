@@ -3,11 +3,11 @@
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobKey, Mono};
-use tailbound_wire::{Removal, Source, VolumeId, VolumeUse};
+use tailbound_wire::{ReadOrder, Removal, Source, VolumeId, VolumeUse};
 
 use crate::{
     Host, HostId, Job, Ledger, Rollout, Standing, Task, Volume, VolumeRole,
-    copy::{CopyState, OnDisk},
+    copy::{CopyState, Move, OnDisk},
 };
 
 /// What an operator wants done with a job's volumes.
@@ -150,11 +150,12 @@ impl Ledger {
     }
 
     /// The folders that `host` is told to checksum.
-    pub(crate) fn sources_on(&self, host: HostId) -> impl Iterator<Item = VolumeId> {
+    pub(crate) fn sources_on(&self, host: HostId) -> impl Iterator<Item = ReadOrder> {
         let left = self.volumes.on(host).filter(|it| it.role() != VolumeRole::Home);
-        let arrival = |source| self.volumes.copy_of(source)?.arrival();
-        left.filter(move |it| arrival(it).is_some_and(|it| it.source == Source::Reading))
-            .map(|it| it.id.clone())
+        left.filter_map(|it| {
+            let Move { source, ordered, .. } = self.volumes.copy_of(it)?.arrival()?;
+            (*source == Source::Reading).then(|| ReadOrder { id: it.id.clone(), ordered: *ordered })
+        })
     }
 
     pub(crate) fn volume_use(&self, id: VolumeId, host: HostId) -> VolumeUse {

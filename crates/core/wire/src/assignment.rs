@@ -25,7 +25,7 @@ pub struct Assignment {
     /// The volumes that an operator wants deleted. No other is, whether or not a task has it.
     pub removals: Vec<crate::Removal>,
     /// The folders that were moved off the host, and that it is to count.
-    pub sources: Vec<crate::VolumeId>,
+    pub sources: Vec<crate::ReadOrder>,
     /// Whether to freeze all best-effort work for a few seconds, to see whether the host is slow without it.
     #[serde(default)]
     pub freeze_batch: bool,

@@ -36,4 +36,4 @@ pub use report::{
 pub use routes::RouteTable;
 pub use timing::{Calls, Caveat, Doubt, Remark};
 pub use user::UserNumber;
-pub use volume::{Checksum, Checksums, Holdings, Removal, Source, VolumeId, VolumeUse};
+pub use volume::{Checksum, Checksums, Holdings, ReadOrder, Removal, Source, VolumeId, VolumeUse};

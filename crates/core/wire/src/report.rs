@@ -196,7 +196,7 @@ pub enum NoticeKind {
     /// These are the volumes on its disk now.
     Holdings(Box<crate::Holdings>),
     /// It has read this folder, which was moved off it.
-    SourceRead(Box<(crate::VolumeId, crate::Source)>),
+    SourceRead(Box<(crate::ReadOrder, crate::Source)>),
 }
 
 /// A best-effort job was shown to hurt a service.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobKey, Mono};
+use tailbound_model::{JobKey, Mono, Version};
 
 /// The folder that holds all the volumes of one replica. Its text is the folder's name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,6 +61,15 @@ pub struct Removal {
     pub id: VolumeId,
     /// The last [`Holdings::question`] that the servers have had. The order stood after that.
     pub answers: Mono,
+}
+
+/// An order to checksum the source of a move.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReadOrder {
+    /// The folder.
+    pub id: VolumeId,
+    /// When the move was last ordered. A reading that began before that does not answer this order.
+    pub ordered: Version,
 }
 
 /// What the copy that a move names must be equal to.

@@ -225,10 +225,11 @@ impl Ledger {
         let last_used_in = self.volumes.last_used_in(job, replica);
         there.iter().for_each(|it| self.strike(it));
         let on_disk = OnDisk::Copied(folders.iter().map(|id| id.serial).collect());
+        let arrival = Move { from, source, ordered: self.version };
         // To move a home on does not say that it is the latest data, as to name a copy does.
         let (state, used_in) = match chosen.is_unconfirmed() && serial.is_none() && !unverified {
-            true => (CopyState::Unconfirmed(Some(Move { from, source })), chosen.used_in),
-            false => (CopyState::Arriving(Move { from, source }), last_used_in),
+            true => (CopyState::Unconfirmed(Some(arrival)), chosen.used_in),
+            false => (CopyState::Arriving(arrival), last_used_in),
         };
         let moved = Volume { id, host, on_disk, state, used_in, ..chosen };
         self.record_volume(
@@ -243,7 +244,7 @@ impl Ledger {
     /// arriving, the order waives its check, or has its source read again.
     fn repeat_move(&mut self, home: &Volume, unverified: bool) {
         let mut home = home.confirmed();
-        if let Some(&Move { from, ref source }) = home.arrival()
+        if let Some(&Move { from, ref source, .. }) = home.arrival()
             && *source != Source::Unverified
         {
             if unverified {
@@ -251,7 +252,7 @@ impl Ledger {
                 self.release_source(&home, false);
             }
             let source = if unverified { Source::Unverified } else { Source::Reading };
-            home = home.with_arrival(Some(Move { from, source }));
+            home = home.with_arrival(Some(Move { from, source, ordered: self.version }));
         }
         self.update(home);
     }

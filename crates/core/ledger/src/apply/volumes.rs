@@ -1,7 +1,7 @@
 //! The rule that binds a replica to its volumes, and the steps that orders and reports share.
 
 use tailbound_model::{JobId, JobKey, JobSpec, TaskId, TaskState};
-use tailbound_wire::{Source, VolumeId};
+use tailbound_wire::{ReadOrder, Source, VolumeId};
 
 use crate::{
     Afterwards, Conflict, Event, EventKind, Host, HostId, Intent, Job, Ledger, Refusal, Standing,
@@ -106,14 +106,15 @@ impl Ledger {
         self.update(used);
     }
 
-    /// Passes what `host` has read in the folder `id` on to the host of its copy.
-    pub(super) fn take_source(&mut self, host: HostId, (id, source): &(VolumeId, Source)) {
-        let copy = self.volumes.get(id, host).and_then(|it| self.volumes.copy_of(it));
+    /// Passes what `host` has read for the move's last `order` on to the host of the copy.
+    pub(super) fn take_source(&mut self, host: HostId, (order, source): &(ReadOrder, Source)) {
+        let copy = self.volumes.get(&order.id, host).and_then(|it| self.volumes.copy_of(it));
         if let Some(copy) = copy
-            && let Some(&Move { from, source: Source::Reading }) = copy.arrival()
+            && let Some(&Move { from, source: Source::Reading, ordered }) = copy.arrival()
+            && ordered == order.ordered
             && matches!(source, Source::Read(_) | Source::Unreadable(_))
         {
-            self.update(copy.with_arrival(Some(Move { from, source: source.clone() })));
+            self.update(copy.with_arrival(Some(Move { from, source: source.clone(), ordered })));
         }
     }
 

@@ -187,7 +187,8 @@ fn a_move_that_format_3_did_not_finish_is_verified_and_its_source_is_kept() {
                 let (now, id) = (server.ledger(), tree(source).read());
                 let told = now.assignment(now.host(tailbound_ledger::HostId(from.0)));
                 assert!(
-                    told.sources.contains(&id) && told.removals.iter().all(|it| it.id != id),
+                    told.sources.iter().any(|it| it.id == id)
+                        && told.removals.iter().all(|it| it.id != id),
                     "{name}: {id}"
                 );
                 assert!(now.volumes_from(None).all(|it| !it.is_unused()), "{name}");

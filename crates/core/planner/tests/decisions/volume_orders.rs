@@ -7,7 +7,9 @@ use tailbound_ledger::{
 use tailbound_migration::Stored;
 use tailbound_model::{Mono, Secret, UnixMillis, Version};
 use tailbound_planner::Request;
-use tailbound_wire::{Checksums, Holdings, Notice, NoticeKind, Source, VolumeId, VolumeUse};
+use tailbound_wire::{
+    Checksums, Holdings, Notice, NoticeKind, ReadOrder, Source, VolumeId, VolumeUse,
+};
 
 use crate::{
     volumes::{DB, assert_single, holding, order, removals, report, stop, volumes},
@@ -45,12 +47,16 @@ fn move_copy(host: &str, copy: &VolumeId) -> VolumeOrder {
     VolumeOrder::Move { replica: 0, to, serial, unverified: false }
 }
 
-fn sources(world: &World, host: &str) -> Vec<VolumeId> {
+fn read_orders(world: &World, host: &str) -> Vec<ReadOrder> {
     world.ledger.assignment(world.host(host)).sources
 }
 
-fn reads(world: &mut World, host: &str, id: &VolumeId, source: Source) {
-    let kind = NoticeKind::SourceRead(Box::new((id.clone(), source)));
+fn sources(world: &World, host: &str) -> Vec<VolumeId> {
+    read_orders(world, host).into_iter().map(|it| it.id).collect()
+}
+
+fn reads(world: &mut World, host: &str, order: &ReadOrder, source: Source) {
+    let kind = NoticeKind::SourceRead(Box::new((order.clone(), source)));
     world.notice(host, Notice { kind, job: None, evidence: String::new() });
 }
 
@@ -220,15 +226,35 @@ fn a_copy_is_compared_with_the_home_whenever_it_was_found_and_however_it_is_name
 
         // Only the source's host can answer, and it cannot waive the check.
         let read = Source::Read(Checksums::new());
-        reads(&mut world, "h2", &first, read.clone());
-        reads(&mut world, "h1", &first, Source::Unverified);
+        let asked = read_orders(&world, "h1").remove(0);
+        reads(&mut world, "h2", &asked, read.clone());
+        reads(&mut world, "h1", &asked, Source::Unverified);
         assert_eq!(given(&world, "h2").source, Some(Source::Reading));
-        reads(&mut world, "h1", &first, read.clone());
+        reads(&mut world, "h1", &asked, read.clone());
         assert_eq!((given(&world, "h2").source, sources(&world, "h1")), (Some(read), vec![]));
 
         // The same order has the source read again.
         accepted(order(&mut world, move_to("h2")));
         assert_eq!(sources(&world, "h1"), [first]);
+    }
+}
+
+#[test]
+fn a_reading_that_began_before_the_last_order_to_move_verifies_nothing() {
+    for to in ["h2", "h3"] {
+        let (mut world, first) = on_h1();
+        stop_and_move(&mut world, "h2");
+        let (earlier, told) =
+            (read_orders(&world, "h1").remove(0), world.host("h1").assignment_index);
+        accepted(order(&mut world, move_copy(to, &first)));
+        assert!(world.host("h1").assignment_index > told);
+        world.accept(DB);
+        let read = Source::Read(Checksums::new());
+        reads(&mut world, "h1", &earlier, read.clone());
+        assert_eq!(given(&world, to).source, Some(Source::Reading));
+        let last = read_orders(&world, "h1").remove(0);
+        reads(&mut world, "h1", &last, read.clone());
+        assert_eq!(given(&world, to).source, Some(read));
     }
 }
 

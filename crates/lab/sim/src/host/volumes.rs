@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use tailbound_lifecycle::{CopyCheck, Lifecycle, check_copy};
 use tailbound_model::TaskId;
 use tailbound_wire::{
-    Assignment, Checksum, Checksums, Holdings, Notice, NoticeKind, Source, VolumeId, VolumeUse,
+    Assignment, Checksum, Checksums, Holdings, Notice, NoticeKind, ReadOrder, Source, VolumeId,
+    VolumeUse,
 };
 
 use super::Machine;
@@ -68,7 +69,7 @@ pub struct Volumes {
     running: Vec<VolumeId>,
     removals: Vec<VolumeId>,
     /// Each with when it is next to be read.
-    sources: BTreeMap<VolumeId, Time>,
+    sources: BTreeMap<ReadOrder, Time>,
     /// The last report, and when it was made.
     told: Option<(Holdings, Time)>,
 }
@@ -96,17 +97,17 @@ impl Volumes {
         let mut given = machine.memos.values().filter_map(|it| it.assignment.volume.as_ref());
         let given = Vec::from_iter(given.by_ref().map(|it| &it.id));
         let mut news = Vec::new();
-        for (id, due) in
-            self.sources.iter_mut().filter(|(id, due)| **due <= io.now && !given.contains(id))
+        for (order, due) in
+            self.sources.iter_mut().filter(|(it, due)| **due <= io.now && !given.contains(&&it.id))
         {
             *due = io.now + RETRY_AFTER;
-            let source = match disk.get(id).filter(|it| it.is_original) {
+            let source = match disk.get(&order.id).filter(|it| it.is_original) {
                 Some(folder) => Source::Read(folder.checksums()),
                 None => {
                     Source::Unreadable("it is not the folder that the replica last ran on".into())
                 }
             };
-            news.push(NoticeKind::SourceRead(Box::new((id.clone(), source))));
+            news.push(NoticeKind::SourceRead(Box::new((order.clone(), source))));
         }
         let deleted =
             Vec::from_iter(self.removals.iter().filter(|id| !given.contains(id)).cloned());

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use futures::FutureExt;
 use tailbound_model::Mono;
-use tailbound_wire::{Checksums, Source, VolumeId};
+use tailbound_wire::{Checksums, ReadOrder, Source, VolumeId};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{Place, RETRY_AFTER, replica::Replica};
 
 #[derive(Default)]
-pub struct Sources(BTreeMap<VolumeId, Stage>);
+pub struct Sources(BTreeMap<ReadOrder, Stage>);
 
 enum Stage {
     Due(Mono),
@@ -19,10 +19,10 @@ enum Stage {
 }
 
 impl Sources {
-    pub fn handle_assignment(&mut self, wanted: &[VolumeId]) {
-        self.0.retain(|id, _| wanted.contains(id));
-        for id in wanted {
-            self.0.entry(id.clone()).or_insert(Stage::Due(Mono(0)));
+    pub fn handle_assignment(&mut self, wanted: &[ReadOrder]) {
+        self.0.retain(|order, _| wanted.contains(order));
+        for order in wanted {
+            self.0.entry(order.clone()).or_insert(Stage::Due(Mono(0)));
         }
     }
 
@@ -32,8 +32,8 @@ impl Sources {
         now: Mono,
         place: &Place,
         in_use: impl Fn(&VolumeId) -> bool,
-    ) -> Option<(VolumeId, Source)> {
-        for (id, stage) in &mut self.0 {
+    ) -> Option<(ReadOrder, Source)> {
+        for (order @ ReadOrder { id, .. }, stage) in &mut self.0 {
             match stage {
                 Stage::Due(due) if *due <= now && !in_use(id) => {
                     let folder = place.claim().map(|it| Replica(it.join(id.to_string())));
@@ -50,7 +50,7 @@ impl Sources {
                         Ok(checksums) => Source::Read(checksums),
                         Err(error) => Source::Unreadable(format!("{error:#}")),
                     };
-                    return Some((id.clone(), source));
+                    return Some((order.clone(), source));
                 }
             }
         }
