@@ -1,7 +1,7 @@
 //! The rule that binds a replica to its volumes, and the steps that orders and reports share.
 
 use tailbound_model::{JobId, JobKey, JobSpec, TaskId, TaskState};
-use tailbound_wire::{Source, VolumeId};
+use tailbound_wire::{ReadOrder, Source, VolumeId};
 
 use crate::{
     Afterwards, Conflict, Event, EventKind, Host, HostId, Intent, Job, Ledger, Refusal, Standing,
@@ -56,7 +56,8 @@ impl Ledger {
         let mut volume = self.volumes.home(&name, task.index).cloned().unwrap_or_else(|| {
             let id = self.next_volume_id(&name, task.index);
             let (names, on_disk, state) = (Vec::new(), OnDisk::Unmade, CopyState::Current);
-            let volume = Volume { id, host: task.host, names, on_disk, state };
+            let used_in = self.volumes.last_used_in(&name, task.index);
+            let volume = Volume { id, host: task.host, names, on_disk, state, used_in };
             self.record_volume(&volume, "were created");
             volume
         });
@@ -105,14 +106,15 @@ impl Ledger {
         self.update(used);
     }
 
-    /// Passes what `host` has read in the folder `id` on to the host of its copy.
-    pub(super) fn take_source(&mut self, host: HostId, (id, source): &(VolumeId, Source)) {
-        let copy = self.volumes.get(id, host).and_then(|it| self.volumes.copy_of(it));
+    /// Passes what `host` has read for the move's last `order` on to the host of the copy.
+    pub(super) fn take_source(&mut self, host: HostId, (order, source): &(ReadOrder, Source)) {
+        let copy = self.volumes.get(&order.id, host).and_then(|it| self.volumes.copy_of(it));
         if let Some(copy) = copy
-            && let Some(&Move { from, source: Source::Reading }) = copy.arrival()
+            && let Some(&Move { from, source: Source::Reading, ordered }) = copy.arrival()
+            && ordered == order.ordered
             && matches!(source, Source::Read(_) | Source::Unreadable(_))
         {
-            self.update(copy.with_arrival(Some(Move { from, source: source.clone() })));
+            self.update(copy.with_arrival(Some(Move { from, source: source.clone(), ordered })));
         }
     }
 

@@ -5,12 +5,14 @@ use tailbound_ledger::{
     VolumeRole::{Home, Removing, Spare},
 };
 use tailbound_migration::Stored;
-use tailbound_model::{Secret, UnixMillis, Version};
+use tailbound_model::{Mono, Secret, UnixMillis, Version};
 use tailbound_planner::Request;
-use tailbound_wire::{Checksums, Holdings, Notice, NoticeKind, Source, VolumeId, VolumeUse};
+use tailbound_wire::{
+    Checksums, Holdings, Notice, NoticeKind, ReadOrder, Source, VolumeId, VolumeUse,
+};
 
 use crate::{
-    volumes::{DB, assert_single, holding, order, report, stop, volumes},
+    volumes::{DB, assert_single, holding, order, removals, report, stop, volumes},
     world::{World, submit},
 };
 
@@ -45,12 +47,16 @@ fn move_copy(host: &str, copy: &VolumeId) -> VolumeOrder {
     VolumeOrder::Move { replica: 0, to, serial, unverified: false }
 }
 
-fn sources(world: &World, host: &str) -> Vec<VolumeId> {
+fn read_orders(world: &World, host: &str) -> Vec<ReadOrder> {
     world.ledger.assignment(world.host(host)).sources
 }
 
-fn reads(world: &mut World, host: &str, id: &VolumeId, source: Source) {
-    let kind = NoticeKind::SourceRead(Box::new((id.clone(), source)));
+fn sources(world: &World, host: &str) -> Vec<VolumeId> {
+    read_orders(world, host).into_iter().map(|it| it.id).collect()
+}
+
+fn reads(world: &mut World, host: &str, order: &ReadOrder, source: Source) {
+    let kind = NoticeKind::SourceRead(Box::new((order.clone(), source)));
     world.notice(host, Notice { kind, job: None, evidence: String::new() });
 }
 
@@ -85,10 +91,6 @@ fn move_and_run(world: &mut World, to: &str) {
     stop_and_move(world, to);
     world.accept(DB);
     world.run(5);
-}
-
-fn removals(world: &World, host: &str) -> Vec<VolumeId> {
-    world.ledger.assignment(world.host(host)).removals
 }
 
 /// The folder of the one task that the host is told of.
@@ -224,15 +226,35 @@ fn a_copy_is_compared_with_the_home_whenever_it_was_found_and_however_it_is_name
 
         // Only the source's host can answer, and it cannot waive the check.
         let read = Source::Read(Checksums::new());
-        reads(&mut world, "h2", &first, read.clone());
-        reads(&mut world, "h1", &first, Source::Unverified);
+        let asked = read_orders(&world, "h1").remove(0);
+        reads(&mut world, "h2", &asked, read.clone());
+        reads(&mut world, "h1", &asked, Source::Unverified);
         assert_eq!(given(&world, "h2").source, Some(Source::Reading));
-        reads(&mut world, "h1", &first, read.clone());
+        reads(&mut world, "h1", &asked, read.clone());
         assert_eq!((given(&world, "h2").source, sources(&world, "h1")), (Some(read), vec![]));
 
         // The same order has the source read again.
         accepted(order(&mut world, move_to("h2")));
         assert_eq!(sources(&world, "h1"), [first]);
+    }
+}
+
+#[test]
+fn a_reading_that_began_before_the_last_order_to_move_verifies_nothing() {
+    for to in ["h2", "h3"] {
+        let (mut world, first) = on_h1();
+        stop_and_move(&mut world, "h2");
+        let (earlier, told) =
+            (read_orders(&world, "h1").remove(0), world.host("h1").assignment_index);
+        accepted(order(&mut world, move_copy(to, &first)));
+        assert!(world.host("h1").assignment_index > told);
+        world.accept(DB);
+        let read = Source::Read(Checksums::new());
+        reads(&mut world, "h1", &earlier, read.clone());
+        assert_eq!(given(&world, to).source, Some(Source::Reading));
+        let last = read_orders(&world, "h1").remove(0);
+        reads(&mut world, "h1", &last, read.clone());
+        assert_eq!(given(&world, to).source, Some(read));
     }
 }
 
@@ -368,6 +390,23 @@ fn an_order_to_delete_outlives_neither_a_restore_nor_its_host() {
         assert_eq!(removals(&world, "h1"), [first]);
         lapse(&mut world);
         assert_eq!((removals(&world, "h1"), volumes(&world)[0].2), (vec![], Spare));
+    }
+}
+
+#[test]
+fn only_servers_of_its_own_epoch_answer_a_hosts_question_about_a_removal() {
+    let (mut world, first) = on_h1();
+    stop(&mut world);
+    world.run(2);
+    world.ledger.begin_epoch(1);
+    accepted(resume(&mut world, true));
+    accepted(order(&mut world, REMOVE));
+    for (epoch, answers) in [(0, Mono(0)), (1, Mono(7))] {
+        let before = world.host("h1").assignment_index;
+        let held = holding(&world, std::slice::from_ref(&first));
+        report(&mut world, "h1", |_| Holdings { epoch, question: Mono(7), ..held });
+        let told = world.ledger.assignment(world.host("h1"));
+        assert_eq!((told.removals[0].answers, told.version.index > before), (answers, epoch == 1));
     }
 }
 
@@ -568,6 +607,28 @@ fn after_a_restore_a_replica_follows_a_move_that_the_backup_lacks() {
     world.run_checking(10, |world| assert_single(world, "db"));
     let VolumeUse { id, held, .. } = given(&world, "h3");
     assert_eq!((id, held, world.ready("db")), (third, false, vec!["h3".into()]));
+}
+
+#[test]
+fn after_a_restore_the_operator_chooses_between_the_highest_copy_and_the_last_used() {
+    for hosts in [["h1", "h2"], ["h2", "h1"]] {
+        let (mut world, first) = on_h1();
+        stop(&mut world);
+        world.run(2);
+        world.ledger.begin_epoch(2);
+        has(&mut world, "h3", &[]);
+        for host in hosts {
+            let (id, epoch) = if host == "h1" { (first.clone(), 1) } else { (later(&first), 0) };
+            let used_in = vec![(id.clone(), epoch)];
+            report(&mut world, host, |world| Holdings { used_in, ..holding(world, &[id]) });
+        }
+        refused(resume(&mut world, false), "may be newer");
+        accepted(order(&mut world, move_copy("h1", &first)));
+        // To keep the current folder over a higher one takes `--force`.
+        accepted(resume(&mut world, hosts[0] == "h1"));
+        assert!(volumes(&world).contains(&(0, "h1".into(), Home)));
+        refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+    }
 }
 
 #[test]
