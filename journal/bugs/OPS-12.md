@@ -20,5 +20,4 @@ an empty one between two starts.
 
 **Cost.** A few `stat` calls and reads of the mount table at each launch of a replica with volumes, and a sync when a note changes.
 
-**Left.** A volume that was stopped at the upgrade has no note until its next start. Until then it is missed only if the replica has no other volume,
-or if it is an empty folder of root's. Files that are deleted from a volume that stays are not noticed.
+**See also** [BOP-12](BOP-12.md), for a volume that was stopped at the upgrade, and [BOP-22](BOP-22.md), for one whose files were deleted.

@@ -421,6 +421,7 @@ impl Residents {
         let cpu = resident.group.cpu_time().ok().map(|cpu| cpu.max(resident.cpu_seen));
         if std::mem::take(&mut resident.watched) {
             self.guard.exited(task);
+            self.volumes.close(&resident.record.memo.assignment);
         }
         // This fails for a moment while the kernel lets go of a process, and is then tried again.
         resident.group.remove().ok()?;

@@ -31,7 +31,7 @@ use crate::{
     residents::Residents,
     router::{Router, Seat},
     supervisor::{self, Parts},
-    teardown,
+    teardown::{self, Groups},
     unsent::Spool,
     uplink,
     volumes::{Place, Volumes},
@@ -78,13 +78,14 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let (_lock, earlier) = take_folder(&folder, &cluster)?;
     let shutdown = signal(SignalKind::user_defined1())?;
     let records = Record::load_all(&folder)?;
-    let place = Place::open(options.volume_dir.as_deref(), &host, &folder)?;
-    let volumes = Volumes::new(place, &cluster);
+    let mut place = Place::open(options.volume_dir.as_deref(), &host, &folder, dir.path())?;
 
     let adopting = !folder::numbered(&folder.tasks()).is_empty();
     let in_use = earlier.as_ref().filter(|_| adopting).map(|setup| setup.otlp_port);
     let otlp = ports::claim_for_spans(in_use, options.ports)?;
-    let isolation = set_up(&options, &folder, earlier, (dir.path(), cluster, otlp.port))?;
+    let isolation =
+        set_up(&options, &folder, &mut place, earlier, (dir.path(), cluster.clone(), otlp.port))?;
+    let volumes = Volumes::new(place, &cluster);
 
     logs::mend_all(&folder);
     let launcher = launcher(&options, host).await?;
@@ -154,6 +155,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
 fn set_up(
     options: &Options,
     folder: &Folder,
+    place: &mut Place,
     earlier: Option<Setup>,
     (data_dir, cluster, otlp_port): (&std::path::Path, String, u16),
 ) -> anyhow::Result<Isolation> {
@@ -163,7 +165,15 @@ fn set_up(
     let own = Home::own().with_batch(options.batch_cgroup.as_deref());
     let own = own.with_committed(options.committed_cgroup.as_deref());
     let stored = earlier.as_ref().map(folder::encode);
+    // Old tasks in this agent's own groups are killed later, as strays.
+    if earlier.is_none()
+        && folder::numbered(&folder.tasks()).is_empty()
+        && let Some(last) = place.last_groups().filter(|it| it.key != config.key || it.home != own)
+    {
+        last.remove().context("cannot end the tasks that last used this host's volumes")?;
+    }
     let (isolation, home) = open_groups(folder, &config, own, earlier)?;
+    place.note_groups(&Groups { key: folder.key(), home: home.clone() });
     let data_dir = data_dir.to_owned();
     let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port };
     let written = folder::store(&folder.setup(), &setup);

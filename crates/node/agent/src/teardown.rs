@@ -2,16 +2,37 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
 use tailbound_isolation::{Config, Home, Isolation};
 use tailbound_model::{HostName, TaskId};
-use tailbound_transport::enrol::NodeArgs;
+use tailbound_transport::{DataDir, enrol::NodeArgs};
 
 use crate::{
     container, delivery,
     folder::{self, Folder, Setup},
     keeper, volumes,
 };
+
+const STILL_RUNNING: &str = "this host's agent is still running; stop it first";
+
+/// Enough to find a host's cgroups without its task folder.
+#[derive(Serialize, Deserialize)]
+pub struct Groups {
+    pub key: String,
+    pub home: Home,
+}
+
+impl Groups {
+    /// Kills their tasks, and returns once all have ended.
+    pub fn remove(self) -> anyhow::Result<()> {
+        if self.home.is_in_use(&self.key) {
+            let config = Config { key: self.key, cpus: None, link: None };
+            Isolation::open_at(&config, &self.home)?.teardown()?;
+        }
+        Ok(())
+    }
+}
 
 /// The command. It works with the data folder emptied or deleted, leaves that folder alone, and may
 /// be repeated.
@@ -25,12 +46,17 @@ pub fn run(
     let name = node.name_or_host_name()?;
     let folder = Folder::find(task_dir, &name, &node.data_dir, None)?;
     let found = folder.root().exists();
+    // The cgroups and the default volumes are the same under any --task-dir.
+    ensure!(!DataDir::is_in_use(&node.data_dir), STILL_RUNNING);
+    let default_volumes = volumes::default_parent(&name, &folder);
+    default_volumes.iter().try_for_each(|parent| volumes::check_unused(parent, &folder))?;
     // Its cgroups may have outlived the folder.
+    let had_groups = Home::own().is_in_use(&folder.key());
     remove_host(&folder)?;
     if with_volumes {
         let former = folder.former_volumes();
         let _only_a_link = std::fs::remove_file(&former);
-        for parent in volumes::default_parent(&name, &folder).into_iter().chain([former]) {
+        for parent in default_volumes.into_iter().chain([former]) {
             crate::tree::remove(&parent).context("deleting the volumes")?;
         }
         // Its parent may be empty only now.
@@ -38,6 +64,11 @@ pub fn run(
     }
     match found {
         true => println!("removed {name} and its tasks"),
+        false if had_groups => println!(
+            "ended the tasks of {name}, but found no task folder at {}; if it has one, give the \
+             agent's own --task-dir",
+            folder.root().display()
+        ),
         false => println!(
             "found no host {name} at {}; if it still has tasks, give the agent's own --name, \
              --data-dir and --task-dir",
@@ -51,7 +82,7 @@ pub fn remove_host(folder: &Folder) -> anyhow::Result<()> {
     let mut _agent = None;
     if folder.private().exists() {
         let lock = folder::try_lock(&folder.agent_lock())?;
-        _agent = Some(lock.context("this host's agent is still running; stop it first")?);
+        _agent = Some(lock.context(STILL_RUNNING)?);
         keeper::dismiss(folder)?;
     }
     clear(folder, &groups_of(folder)?)

@@ -62,6 +62,12 @@ impl DataDir {
         Ok(Self { path: fs::canonicalize(path)?, _lock: Arc::new(lock) })
     }
 
+    /// Whether a running node has locked the folder. This makes and writes nothing.
+    pub fn is_in_use(path: &Path) -> bool {
+        File::open(path.join(LOCK_FILE))
+            .is_ok_and(|lock| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
     /// The folder's absolute path.
     pub fn path(&self) -> &Path {
         &self.path

@@ -62,6 +62,14 @@ impl Host {
         assert_eq!(fs::read_to_string(self.volume.join("rows")).unwrap().lines().count(), 2);
     }
 
+    fn stop(&self) {
+        run(self.cluster.command().args(["stop", "db", "--wait"]));
+    }
+
+    async fn apply(&self) {
+        self.scratch.submit(&self.cluster, "db", WRITER, "volumes = ['data']").await;
+    }
+
     /// Replaces text in the agent's command line, and starts it again.
     fn restart_with(&mut self, from: &Path, to: &Path) {
         for word in self.cluster.argv_mut("host-1") {
@@ -184,6 +192,15 @@ async fn a_replica_does_not_start_on_files_of_another_user() {
 
 struct Mounted(PathBuf);
 
+impl Mounted {
+    fn new(disk: &Path, point: &Path) -> Self {
+        for folder in [disk, point] {
+            fs::create_dir_all(folder).unwrap();
+        }
+        mount::mount_bind(disk, point).map(|()| Self(point.into())).unwrap()
+    }
+}
+
 impl Drop for Mounted {
     fn drop(&mut self) {
         let _ = mount::unmount(&self.0, UnmountFlags::DETACH);
@@ -197,10 +214,7 @@ async fn no_volume_is_made_beneath_a_disk_that_is_not_mounted() {
     }
     let scratch = Scratch::new();
     let (disk, point) = (scratch.path("disk"), scratch.path("volume"));
-    for folder in [&disk, &point] {
-        fs::create_dir(folder).unwrap();
-    }
-    let mount = || mount::mount_bind(&disk, &point).map(|()| Mounted(point.clone())).unwrap();
+    let mount = || Mounted::new(&disk, &point);
     let mounted = mount();
     let host = Host::start_in(scratch).await;
     drop(mounted);
@@ -230,4 +244,117 @@ async fn the_removal_of_a_folder_that_is_a_mount_point_ends_once_it_is_empty() {
     })
     .await;
     assert!(fs::read_dir(folder).unwrap().next().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_does_not_start_on_an_empty_disk_that_hides_its_files() {
+    if !is_root() {
+        return;
+    }
+    let host = Host::start().await;
+    let mounted = Mounted::new(&host.scratch.path("disk"), &host.volume);
+    host.refusal("are missing from").await;
+    drop(mounted);
+    host.until_back_on_its_data().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_files_were_deleted_while_it_was_stopped_waits_until_all_are_back() {
+    let host = Host::start().await;
+    host.stop();
+    let (rows, backup) = (host.volume.join("rows"), host.scratch.path("backup"));
+    fs::rename(&rows, &backup).unwrap();
+    host.apply().await;
+    host.until_told("are missing from").await;
+    fs::rename(&backup, &rows).unwrap();
+    let reason = host.until_told("may still be on their way").await;
+    fs::remove_file(reason.rsplit_once("delete ").unwrap().1).unwrap();
+    host.until_back_on_its_data().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_with_no_volume_yet_misses_a_disk_that_also_held_its_task_folder() {
+    if !is_root() {
+        return;
+    }
+    let scratch = Scratch::new();
+    let point = scratch.path("point");
+    let mounted = Mounted::new(&scratch.path("disk"), &point);
+    let folder = |flag: &str| format!("--{flag}-dir={}", point.join(flag).display());
+    let agent_args = vec![folder("task"), folder("volume")];
+    let mut cluster = common::start(Config { agent_args, ..small_config(1) }).await;
+    cluster.kill("host-1").unwrap();
+    // This ends the keeper, as a reboot would.
+    let mut teardown = cluster.command();
+    teardown.args(["agent-teardown", "--name=host-1", &folder("task"), "--data-dir"]);
+    run(teardown.arg(&cluster.node("host-1").data_dir));
+    drop(mounted);
+    cluster.restart("host-1").unwrap();
+    settle(&cluster, "host-1", "after").await;
+    let measured = async || cluster.client().host("host-1").await.ok()?.measurement_age_ms;
+    eventually("the new agent's measurements", measured).await;
+    scratch.submit(&cluster, "db", WRITER, "volumes = ['data']").await;
+    task_where(&cluster, "db", |task| {
+        assert!(!point.join("volume").exists());
+        task.reason.as_ref().is_some_and(|it| it.contains("is not mounted at"))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_teardown_without_the_agents_task_dir_ends_and_deletes_nothing() {
+    let scratch = Scratch::new();
+    let agent_args = vec![format!("--task-dir={}", scratch.path("task").display())];
+    let mut cluster = common::start(Config { agent_args, ..small_config(1) }).await;
+    scratch.submit(&cluster, "db", WRITER, "volumes = ['data']").await;
+    let pid = ready_task(&cluster, "db").await.pid.unwrap();
+    let volume = eventually("the start", async || scratch.lines("starts").pop()).await;
+    let mut teardown = cluster.command();
+    teardown.args(["agent-teardown", "--with-volumes", "--name=host-1", "--data-dir"]);
+    teardown.arg(&cluster.node("host-1").data_dir);
+    let mut assert_refused = |words: &str| {
+        let output = teardown.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains(words), "{output:?}");
+        assert!(is_alive(pid) && Path::new(&volume).join("rows").exists());
+    };
+    assert_refused("is still running");
+    cluster.kill("host-1").unwrap();
+    assert_refused("are in use by the tasks of");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_has_lost_its_task_folder_is_killed_before_it_starts_again() {
+    if !is_root() {
+        return;
+    }
+    let mut host = Host::start().await;
+    let (old, new) = (host.cluster.node("host-1").data_dir.clone(), host.scratch.path("moved"));
+    host.cluster.kill("host-1").unwrap();
+    // It would kill the replica too, at its next look.
+    kill(keeper_of(&host.task)).await;
+    fs::rename(host.scratch.path("task"), host.scratch.path("lost")).unwrap();
+    run(Command::new("mv").args([&old, &new]));
+    host.restart_with(&old, &new);
+    host.until_back_on_its_data().await;
+    assert!(!is_alive(host.task.pid.unwrap()));
+
+    // The cluster's own teardown knows only the old data folder.
+    host.cluster.kill("host-1").unwrap();
+    let mut teardown = host.cluster.command();
+    teardown.args(["agent-teardown", "--name=host-1", "--data-dir"]).arg(&new);
+    run(teardown.arg("--task-dir").arg(host.scratch.path("task")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keeper_whose_folder_is_deleted_kills_a_process_in_a_session_of_its_own() {
+    let mut host = Host::start().await;
+    let script = "setsid sh -c \"echo > $S/left; exec sleep 999\" & echo $! > $S/pid; wait";
+    host.scratch.submit(&host.cluster, "init", script, "volumes = ['data']").await;
+    let pid = async || host.scratch.lines("left").pop().and(host.scratch.lines("pid").pop());
+    let pid = eventually("the new session", pid).await.parse().unwrap();
+    host.cluster.kill("host-1").unwrap();
+    assert!(is_alive(pid));
+    fs::remove_file(work_folder(&host.task).join("../../private/keeper.lock")).unwrap();
+    until_dead(pid).await;
 }

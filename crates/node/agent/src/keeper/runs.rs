@@ -188,7 +188,18 @@ impl Runs {
         }
     }
 
+    /// Kills every process of every task, also those that have left its process group.
     pub fn kill_all(&self) {
+        let has_successor = self.0.folder.agent_lock().exists();
+        for key in self.0.isolation.tasks() {
+            let main = self.0.runs.borrow().get(&key.task).and_then(|it| it.process.clone());
+            // A new agent may have emptied the group, and started the task again in it.
+            if main.is_some_and(|main| !has_successor || !main.has_ended())
+                && let Err(error) = self.0.isolation.task(key).kill()
+            {
+                tracing::warn!(task = %key.task, %error, "cannot kill a task");
+            }
+        }
         let tasks = Vec::from_iter(self.0.runs.borrow().keys().copied());
         tasks.into_iter().for_each(|task| self.kill(task));
     }

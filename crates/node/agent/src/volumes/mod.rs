@@ -2,8 +2,10 @@
 //!
 //! ```text
 //! .tasks                         the task folder whose tasks use them
+//! .groups                        where those tasks' cgroups are
 //! JOB.REPLICA.SERIAL/NAME/       one volume, which the job's user owns
 //! JOB.REPLICA.SERIAL/.made/NAME  what that was when a task last started on it
+//! JOB.REPLICA.SERIAL/.made/NAME.left  exists if that task has ended, and left files there
 //! JOB.REPLICA.SERIAL/.cluster    which cluster last ran a task on them
 //! JOB.REPLICA.SERIAL/.arrived    the folder's own name, once the copy that a move made was accepted
 //! ```
@@ -23,7 +25,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use place::write_or_warn;
-pub use place::{Place, default_parent};
+pub use place::{Place, check_unused, default_parent};
 use replica::{Loss, Replica};
 use sources::Sources;
 use tailbound_lifecycle::{CopyCheck, check_copy};
@@ -196,12 +198,14 @@ impl Volumes {
     ) -> anyhow::Result<()> {
         let (VolumeId { job, replica, .. }, wait) = (&volume.id, self.place.wait_for(&volume.id));
         let awaited = wait.try_exists()?;
-        if let Some(Loss { path, note }) = found.find_loss(volume.must_exist, names, user)? {
+        let is_waived = volume.source == Some(Source::Unverified) && !found.has_arrived(&volume.id);
+        let emptied = if is_waived { None } else { found.disown_emptied(names) };
+        let loss = found.find_loss(volume.must_exist, names, user)?.or(emptied);
+        if let Some(Loss { path, waiver }) = loss {
             if !awaited {
                 write_or_warn(&wait, b"");
             }
-            let unless =
-                note.map(|note| format!(" (to take it as it is, delete {})", note.display()));
+            let unless = waiver.map(|waiver| format!(" (to take it as it is, {waiver})"));
             bail!(
                 "its volumes are missing from {}; mount their disk, or put them back{} and then \
                  delete {}, or start it empty with `tailbound volume abandon {job} --replica {replica}`",
@@ -248,6 +252,15 @@ impl Volumes {
             && let Ok(parent) = self.place.claim()
         {
             Replica(parent.join(volume.id.to_string())).note(&task.template.volumes, true);
+        }
+    }
+
+    /// Notes what a task has left in its volumes, once its last process has ended.
+    pub fn close(&self, task: &TaskAssignment) {
+        if let Some(volume) = &task.volume
+            && let Ok(parent) = self.place.claim()
+        {
+            Replica(parent.join(volume.id.to_string())).note_left(&task.template.volumes);
         }
     }
 

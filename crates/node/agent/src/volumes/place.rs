@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use rustix::fs::{CWD, RenameFlags};
 use serde::{Deserialize, Serialize};
 use tailbound_model::HostName;
@@ -15,10 +15,15 @@ use tailbound_transport::write_private;
 use tailbound_wire::VolumeId;
 
 use super::disks::{Mounts, make};
-use crate::{folder::Folder, teardown};
+use crate::{
+    folder::Folder,
+    teardown::{self, Groups},
+};
 
 /// Names the task folder whose tasks may be using these volumes.
 const TASKS: &str = ".tasks";
+/// Says where those tasks' cgroups are.
+const GROUPS: &str = ".groups";
 /// A machine has one agent with this data folder, so its name alone sets its volumes apart.
 const USUAL_DATA_DIR: &str = "/var/lib/tailbound-agent";
 
@@ -27,11 +32,16 @@ pub struct Place {
     /// Absent for a user who has no home folder and names no other.
     parent: Option<PathBuf>,
     tasks: Folder,
+    /// The files that hold a [`LastSeen`].
+    notes: [PathBuf; 2],
+    /// What [`GROUPS`] should hold, once the agent has opened its groups.
+    groups: Option<Vec<u8>>,
     /// systemd-tmpfiles does not clean a folder that is locked.
     _lock: Option<File>,
 }
 
-/// Kept in the task folder, since it is needed when the volumes' disk is away.
+/// Needed when the volumes' disk is away. It is kept in both the task folder and the data folder, since
+/// either may be on that disk, or be emptied.
 #[derive(PartialEq, Serialize, Deserialize)]
 struct LastSeen {
     parent: PathBuf,
@@ -39,14 +49,19 @@ struct LastSeen {
 }
 
 impl LastSeen {
-    fn read(tasks: &Folder) -> Option<Self> {
-        serde_json::from_slice(&fs::read(tasks.volume_disk()).ok()?).ok()
+    fn read(note: &Path) -> Option<Self> {
+        serde_json::from_slice(&fs::read(note).ok()?).ok()
     }
 }
 
 impl Place {
     /// Fails if tasks that this agent cannot adopt may be using the volumes.
-    pub fn open(given: Option<&Path>, host: &HostName, tasks: &Folder) -> anyhow::Result<Self> {
+    pub fn open(
+        given: Option<&Path>,
+        host: &HostName,
+        tasks: &Folder,
+        data_dir: &Path,
+    ) -> anyhow::Result<Self> {
         let parent = match given {
             Some(given) => {
                 Some(given_or_former(std::path::absolute(given.join(host.as_str()))?, tasks))
@@ -55,7 +70,8 @@ impl Place {
         };
         let lock = parent.iter().find_map(|it| File::open(it).ok());
         let _lock = lock.filter(|it| it.try_lock_shared().is_ok());
-        let this = Self { parent, tasks: tasks.clone(), _lock };
+        let notes = [tasks.volume_disk(), data_dir.join("volume-disk")];
+        let this = Self { parent, tasks: tasks.clone(), notes, groups: None, _lock };
         match this.mounted() {
             Ok(parent) => {
                 // A replica's folder can then be copied here before the host has run any.
@@ -90,21 +106,29 @@ impl Place {
     fn mounted(&self) -> anyhow::Result<&Path> {
         let parent = (self.parent.as_deref())
             .context("the agent's user has no home folder for volumes; give it --volume-dir")?;
-        let (mounts, note) = (Mounts::read()?, self.tasks.volume_disk());
-        let last = LastSeen::read(&self.tasks);
-        if let Some(LastSeen { mount_point, .. }) = last.as_ref().filter(|it| it.parent == parent) {
-            ensure!(
-                mounts.has(mount_point),
+        let mounts = Mounts::read()?;
+        let last = self.notes.each_ref().map(|note| (note, LastSeen::read(note)));
+        let away = Vec::from_iter(last.iter().filter_map(|(note, last)| {
+            let last =
+                last.as_ref().filter(|it| it.parent == parent && !mounts.has(&it.mount_point))?;
+            Some((note.display().to_string(), &last.mount_point))
+        }));
+        if let Some((_, mount_point)) = away.first() {
+            bail!(
                 "the disk of this host's volumes is not mounted at {}; mount it, or if it is gone \
                  for good, delete {}",
                 mount_point.display(),
-                note.display()
+                Vec::from_iter(away.iter().map(|it| it.0.as_str())).join(" and ")
             );
         }
-        if let Ok(mount_point) = mounts.holding(parent) {
+        // Before the first volume, it is the disk that the folder would be made on.
+        if let Some(mount_point) = parent.ancestors().find_map(|it| mounts.holding(it).ok()) {
             let seen = Some(LastSeen { parent: parent.into(), mount_point });
-            if seen != last {
-                write_or_warn(&note, &serde_json::to_vec(&seen)?);
+            for (note, last) in last {
+                // A keeper acts on a folder that was deleted, so none may be made again.
+                if last != seen && note.parent().is_some_and(Path::is_dir) {
+                    write_or_warn(note, &serde_json::to_vec(&seen)?);
+                }
             }
         }
         Ok(parent)
@@ -113,28 +137,48 @@ impl Place {
     /// The folder, which may not exist yet, if it is mounted and no other agent's tasks use it.
     pub fn claim(&self) -> anyhow::Result<&Path> {
         let parent = self.mounted()?;
-        let (mark, own) = (parent.join(TASKS), self.tasks.root().as_os_str().as_bytes());
-        match fs::read(&mark) {
-            Ok(named) if named == own => return Ok(parent),
-            Ok(named) => {
-                let other = Folder::at(std::ffi::OsStr::from_bytes(&named).into());
-                ensure!(
-                    other.is_same_as(&self.tasks) || !teardown::is_at_work(&other)?,
-                    "the volumes in {} are in use by the tasks of {}; start the agent with the \
-                     --task-dir and --data-dir that it had, or first end those tasks by giving \
-                     the same to `tailbound agent-teardown`",
-                    parent.display(),
-                    other.root().display()
-                );
+        check_unused(parent, &self.tasks)?;
+        let tasks = (TASKS, self.tasks.root().as_os_str().as_bytes());
+        for (name, own) in self.groups.as_deref().map(|it| (GROUPS, it)).into_iter().chain([tasks])
+        {
+            if parent.is_dir() && !fs::read(parent.join(name)).is_ok_and(|it| it == own) {
+                write_or_warn(&parent.join(name), own);
             }
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => tracing::warn!("cannot read {}: {error}", mark.display()),
-        }
-        if parent.is_dir() {
-            write_or_warn(&mark, own);
         }
         Ok(parent)
     }
+
+    /// The groups of the tasks that last used these volumes.
+    pub fn last_groups(&self) -> Option<Groups> {
+        serde_json::from_slice(&fs::read(self.mounted().ok()?.join(GROUPS)).ok()?).ok()
+    }
+
+    /// Notes where this agent's tasks are, for a successor that has lost the task folder.
+    pub fn note_groups(&mut self, groups: &Groups) {
+        self.groups = serde_json::to_vec(groups).ok();
+        let _tried_again_at_a_launch = self.claim();
+    }
+}
+
+/// Fails if the tasks of another task folder than `own` may be using the volumes in `parent`.
+pub fn check_unused(parent: &Path, own: &Folder) -> anyhow::Result<()> {
+    let mark = parent.join(TASKS);
+    match fs::read(&mark) {
+        Ok(named) => {
+            let other = Folder::at(std::ffi::OsStr::from_bytes(&named).into());
+            ensure!(
+                other.is_same_as(own) || !teardown::is_at_work(&other)?,
+                "the volumes in {} are in use by the tasks of {}; start the agent with the \
+                 --task-dir and --data-dir that it had, or first end those tasks by giving \
+                 the same to `tailbound agent-teardown`",
+                parent.display(),
+                other.root().display()
+            );
+        }
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        Err(error) => tracing::warn!("cannot read {}: {error}", mark.display()),
+    }
+    Ok(())
 }
 
 /// A replica must be able to start again on a full disk. The next use of the file tries again.
@@ -161,8 +205,8 @@ fn given_or_former(given: PathBuf, tasks: &Folder) -> PathBuf {
         fs::read_dir(parent).into_iter().flatten().flatten().any(|it| it.path().is_dir())
     };
     let former = tasks.former_volumes();
-    let has_moved =
-        has_volumes(&given) || LastSeen::read(tasks).is_some_and(|it| it.parent == given);
+    let has_moved = has_volumes(&given)
+        || LastSeen::read(&tasks.volume_disk()).is_some_and(|it| it.parent == given);
     if has_moved || former.is_symlink() || !has_volumes(&former) {
         return given;
     }
@@ -250,7 +294,8 @@ mod tests {
         let (scratch, host) = (tempfile::tempdir().unwrap(), "host".parse().unwrap());
         let (task_dir, given) = (scratch.path().join("tasks"), scratch.path().join("disk"));
         let tasks = Folder::locate(Some(&task_dir), &host, scratch.path()).unwrap();
-        let parent = || Place::open(Some(&given), &host, &tasks).unwrap().parent.unwrap();
+        let parent =
+            || Place::open(Some(&given), &host, &tasks, scratch.path()).unwrap().parent.unwrap();
         fs::create_dir_all(tasks.former_volumes().join("db.0.1")).unwrap();
         assert_eq!(parent(), tasks.former_volumes());
         fs::create_dir_all(given.join("host/db.0.1")).unwrap();

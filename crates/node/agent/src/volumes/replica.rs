@@ -2,7 +2,7 @@
 //!
 //! No mark can lie inside a volume, since programs such as `initdb` want it empty. Nor does an empty
 //! volume prove a loss: a spool may have been drained. So each has a note beside it, which tells the
-//! folder that was last used from another at the same path.
+//! folder that was last used from another at the same path, and a mark if the last task left files.
 
 use std::{
     fs::{self, Metadata},
@@ -49,8 +49,8 @@ impl Inode {
 /// A folder that lacks the data that it should hold.
 pub struct Loss {
     pub path: PathBuf,
-    /// The note that says so.
-    pub note: Option<PathBuf>,
+    /// What an operator does to have it taken as it is.
+    pub waiver: Option<String>,
 }
 
 /// The folder `JOB.REPLICA.SERIAL`, which may not exist.
@@ -66,8 +66,11 @@ impl Replica {
     ) -> anyhow::Result<Option<Loss>> {
         // An empty one is a mount point without its disk.
         if must_exist && !entries(&self.0)?.iter().any(|it| is_volume(it)) {
-            return Ok(Some(Loss { path: self.0.clone(), note: None }));
+            return Ok(Some(Loss { path: self.0.clone(), waiver: None }));
         }
+        // Last used by a release that kept no notes, or copied without them.
+        let notes = self.0.join(NOTES);
+        let lacks_notes = must_exist && !notes.exists();
         for name in names {
             let (path, last) = (self.0.join(name), self.noted(name));
             let now = match self.look(name) {
@@ -78,14 +81,20 @@ impl Replica {
             let is_lost = match (last, now) {
                 (Some(last), Some(now)) => has_lost_its_data(last, now, is_empty),
                 (Some(_), None) => true,
-                // Last used by a release that kept no notes, and which gave each volume to the job.
-                (None, Some(now)) if must_exist && !self.0.join(NOTES).exists() => {
+                // Every release gave each volume to the job.
+                (None, Some(now)) if lacks_notes => {
                     is_empty && !now.own_disk && user.is_some() && path.metadata()?.uid() == 0
                 }
-                (None, _) => false,
+                (None, Some(_)) => false,
+                // Only the notes tell a volume that is new from one that has gone.
+                (None, None) => lacks_notes,
             };
             if is_lost {
-                return Ok(Some(Loss { path, note: last.map(|_| self.0.join(NOTES).join(name)) }));
+                let waiver = Some(match last {
+                    Some(_) => format!("delete {}", notes.join(name).display()),
+                    None => format!("make the folder {}", notes.display()),
+                });
+                return Ok(Some(Loss { path, waiver }));
             }
         }
         Ok(None)
@@ -115,8 +124,9 @@ impl Replica {
         let noted = noted.filter_map(|it| Some(it.file_name()?.to_str()?.to_owned()));
         // A note whose writing was cut short has an extension, which no volume's name has.
         names.extend(noted.filter(|name| !name.contains('.')));
+        let is_other = |name: &str| !self.is_as_noted(name) || self.was_emptied(name);
         // The first releases kept no notes.
-        if let Some(name) = names.iter().find(|name| notes.exists() && !self.is_as_noted(name)) {
+        if let Some(name) = names.iter().find(|name| notes.exists() && is_other(name)) {
             bail!("{} is not the folder that the replica last ran on", self.0.join(name).display());
         }
         self.checksums(cancel)
@@ -142,6 +152,50 @@ impl Replica {
         self.look(name).is_ok_and(|now| Some(now) == self.noted(name))
     }
 
+    /// Marks the volumes that hold files, now that no process writes to them.
+    pub fn note_left(&self, names: &[String]) {
+        let has_files = |name: &str| entries(&self.0.join(name)).is_ok_and(|it| !it.is_empty());
+        for name in names.iter().filter(|name| has_files(name)) {
+            if let Err(error) = fs::File::create(self.left_mark(name)) {
+                tracing::warn!("cannot write {}: {error}", self.left_mark(name).display());
+            }
+        }
+    }
+
+    /// Gives a volume whose files were all deleted, and stops vouching for the folder of each such
+    /// volume: what appears in it next is a copy.
+    pub fn disown_emptied(&self, names: &[String]) -> Option<Loss> {
+        let mut loss = None;
+        for name in names.iter().filter(|name| self.was_emptied(name)) {
+            let (note, Some(last)) = (self.0.join(NOTES).join(name), self.noted(name)) else {
+                continue;
+            };
+            if self.is_as_noted(name) {
+                let disowned = Note { volume: Inode::default(), ..last };
+                write_or_warn(&note, &serde_json::to_vec(&disowned).unwrap_or_default());
+            }
+            let waiver = Some(format!("delete {}", note.display()));
+            loss = Some(Loss { path: self.0.join(name), waiver });
+        }
+        loss
+    }
+
+    /// Whether the volume is empty, though its last task left files in it.
+    fn was_emptied(&self, name: &str) -> bool {
+        // Release 0.3 counted them in the note.
+        let counted = || {
+            let text = fs::read(self.0.join(NOTES).join(name)).ok()?;
+            serde_json::from_slice::<serde_json::Value>(&text).ok()?["left"]["entries"].as_u64()
+        };
+        (self.left_mark(name).exists() || counted() > Some(0))
+            && entries(&self.0.join(name)).is_ok_and(|held| held.is_empty())
+    }
+
+    /// An empty file, so that it can be made and deleted on a full disk.
+    fn left_mark(&self, name: &str) -> PathBuf {
+        self.0.join(NOTES).join(name).with_added_extension("left")
+    }
+
     /// Puts it on its disks, with its name.
     pub fn sync(&self) -> anyhow::Result<()> {
         let (volumes, parent) = (self.volumes()?, self.0.parent().unwrap_or(&self.0));
@@ -165,6 +219,7 @@ impl Replica {
 
     /// Makes whichever volumes are new, and gives them to `user`.
     pub fn make(&self, names: &[String], user: Option<u32>) -> anyhow::Result<()> {
+        let is_new = !self.0.exists();
         for name in names {
             let path = self.0.join(name);
             let give = || match user {
@@ -176,6 +231,10 @@ impl Replica {
             };
             (make(&path, 0o700).and_then(|()| give()))
                 .with_context(|| format!("the host cannot make the volume {name}"))?;
+            if is_new {
+                // If this launch gets no further, the next must still take the others for new.
+                let _tried_again_with_the_notes = make(&self.0.join(NOTES), 0o700);
+            }
         }
         Ok(())
     }
@@ -185,6 +244,8 @@ impl Replica {
         for name in names {
             let (notes, Ok(now)) = (self.0.join(NOTES), self.look(name)) else { continue };
             let now = serde_json::to_vec(&now).unwrap_or_default();
+            // The task may drain it.
+            let _absent = fs::remove_file(self.left_mark(name));
             if !fs::read(notes.join(name)).is_ok_and(|last| first || last == now) {
                 let _told_below = make(&notes, 0o700);
                 write_or_warn(&notes.join(name), &now);
@@ -218,7 +279,7 @@ fn has_lost_its_data(last: Note, now: Note, is_empty: bool) -> bool {
         // What lies beneath a mount is older than what was on it.
         (true, false) => is_empty || !is_copy,
         // An operator has given it a disk.
-        (false, true) => false,
+        (false, true) => is_empty && last.volume != now.volume,
         (true, true) | (false, false) => is_empty && !is_copy && last.volume != now.volume,
     }
 }
@@ -274,6 +335,9 @@ mod tests {
         let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-2/volumes");
         let stored = stored.join("db.0.1799324649351");
         let replica = copy(&stored, &scratch.path().join("kept"));
+        assert_eq!(loss(&replica, &names), Some(replica.0.join("new")));
+        assert_eq!(loss(&replica, &names[..1]), None);
+        replica.note(&names[..1], false);
         assert_eq!(loss(&replica, &names), None);
         replica.make(&names, None).unwrap();
         replica.note(&names, false);
@@ -302,6 +366,35 @@ mod tests {
         assert_eq!(loss(&replica, &names), Some(replica.0.join(&names[0])));
         fs::write(replica.0.join("spool/from-a-backup"), "").unwrap();
         assert_eq!(loss(&replica, &names), None);
+    }
+
+    #[test]
+    fn a_volume_may_be_emptied_by_its_task_and_not_after_it() {
+        let (scratch, names) = (tempfile::tempdir().unwrap(), ["spool".into()]);
+        let replica = Replica(scratch.path().join("db"));
+        let (file, cancel) = (replica.0.join("spool/mail"), CancellationToken::new());
+        replica.make(&names, None).unwrap();
+        for is_running in [true, false] {
+            replica.note(&names, false);
+            fs::write(&file, "").unwrap();
+            replica.note_left(&names);
+            if is_running {
+                replica.note(&names, false);
+            }
+            fs::remove_file(&file).unwrap();
+            assert_eq!(replica.checksums_as_source(&cancel).is_ok(), is_running);
+            assert_eq!(replica.disown_emptied(&names).is_none(), is_running);
+        }
+
+        // Release 0.3 left a count, and no mark.
+        replica.note(&names, false);
+        let mut note = serde_json::to_value(replica.noted("spool")).unwrap();
+        for entries in [0, 1] {
+            note["left"] = serde_json::json!({ "entries": entries, "bytes": 0 });
+            fs::write(replica.0.join(".made/spool"), note.to_string()).unwrap();
+            assert_eq!(replica.disown_emptied(&names).is_some(), entries > 0);
+        }
+        assert_eq!(loss(&replica, &names), Some(replica.0.join("spool")));
     }
 
     #[test]
