@@ -13,4 +13,4 @@ before the host has made that volume.
 
 **Cost.** A job that gains a volume at its very first start since c88506b waits for the steps that `status` gives.
 
-**Left.** A volume that the job does not name at that first start gets no note. If its folder goes and its name comes back, it starts empty.
+**Left.** A volume that has gone by that first start, and that the job does not name then, starts empty if its name comes back.

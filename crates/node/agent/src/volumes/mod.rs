@@ -179,6 +179,7 @@ impl Volumes {
             // Without it a folder is only not taken up again by itself after a restore.
             write_or_warn(&folder.join(CLUSTER), self.cluster.as_bytes());
         }
+        replica.note_idle(names, user);
         replica.note(names, false);
         Ok(names.iter().map(|name| (name.clone(), folder.join(name))).collect())
     }

@@ -253,6 +253,18 @@ impl Replica {
         }
     }
 
+    /// Notes the volumes that the job no longer names, since a move compares them too. One that has
+    /// lost its data keeps the note that says so.
+    pub fn note_idle(&self, named: &[String], user: Option<u32>) {
+        let mut idle = self.volumes().unwrap_or_default();
+        idle.retain(|name| {
+            !(named.contains(name) || self.is_as_noted(name) || self.was_emptied(name))
+                && matches!(self.find_loss(true, std::slice::from_ref(name), user), Ok(None))
+        });
+        self.note(&idle, false);
+        self.note_left(&idle);
+    }
+
     /// One that cannot be read still says that the volume was made.
     fn noted(&self, name: &str) -> Option<Note> {
         match fs::read(self.0.join(NOTES).join(name)) {
@@ -395,6 +407,24 @@ mod tests {
             assert_eq!(replica.disown_emptied(&names).is_some(), entries > 0);
         }
         assert_eq!(loss(&replica, &names), Some(replica.0.join("spool")));
+    }
+
+    #[test]
+    fn a_volume_that_is_no_longer_named_is_vouched_for_in_a_copy_and_its_stand_in_is_not() {
+        let (scratch, names) = (tempfile::tempdir().unwrap(), ["data".into(), "cache".into()]);
+        let (first, cancel) = (Replica(scratch.path().join("first")), CancellationToken::new());
+        first.make(&names, None).unwrap();
+        first.note(&names, false);
+        let moved = copy(&first.0, &scratch.path().join("moved"));
+        moved.note(&names[..1], false);
+        moved.checksums_as_source(&cancel).unwrap_err();
+        moved.note_idle(&names[..1], None);
+        assert_eq!(moved.checksums_as_source(&cancel).unwrap().len(), 2);
+
+        fs::rename(moved.0.join("cache"), scratch.path().join("away")).unwrap();
+        fs::create_dir(moved.0.join("cache")).unwrap();
+        moved.note_idle(&names[..1], None);
+        assert_eq!(loss(&moved, &names), Some(moved.0.join("cache")));
     }
 
     #[test]
