@@ -235,7 +235,9 @@ async fn the_removal_of_a_folder_that_is_a_mount_point_ends_once_it_is_empty() {
     }
     let host = Host::start().await;
     let folder = host.volume.parent().unwrap();
-    let _mounted = mount::mount_bind(folder, folder).map(|()| Mounted(folder.into())).unwrap();
+    mount::mount("disk", folder, "tmpfs", mount::MountFlags::empty(), c"size=1m").unwrap();
+    let _mounted = Mounted(folder.into());
+    fs::create_dir(&host.volume).and_then(|()| fs::write(host.volume.join("rows"), "row")).unwrap();
     run(host.cluster.command().args(["stop", "db", "--wait"]));
     run(host.cluster.command().args(["volume", "remove", "db"]));
     eventually("the end of the removal", async || {
