@@ -10,6 +10,9 @@
 first passed the gate, and sends that with each request for a seat. The leader adds no server that has been removed since. A server that comes back with an empty folder
 applies afresh, as the manual says. A server that only changes its address can no longer be added by that request either.
 
+A model tester then found a gap. A member that starts empty during its own removal passes the gate after that entry, and got its seat back before its certificate was revoked.
+So once the revocation is in force, the leader logs the removal again, and takes back any seat that was given meanwhile. The test is `a_server_that_has_applied_but_is_not_listed_yet_can_be_kept_out`.
+
 **What did not suffice.**
 
 - Telling a server of its promotion at once. That left the learner, and a lost answer.
@@ -20,4 +23,4 @@ applies afresh, as the manual says. A server that only changes its address can n
 **Tests.** `a_learner_that_is_removed_stays_out`, `a_learners_removal_outlasts_its_leader_and_the_log` and `a_learners_removal_outlasts_a_restart_of_the_only_voter`
 each failed before the fix. `a_learner_that_was_dropped_for_its_silence_may_come_back` passes with and without it.
 
-**Cost.** One more commit for each removal, and about 30 bytes in the snapshot for each name that was ever removed. It is part of disk format 4 and wire format 5.
+**Cost.** Two more commits for each removal, and about 30 bytes in the snapshot for each name that was ever removed. It is part of disk format 4 and wire format 5.

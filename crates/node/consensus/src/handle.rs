@@ -227,6 +227,14 @@ impl<S: StateMachine> Consensus<S> {
         outcome
     }
 
+    /// Finishes a removal once that server can no longer call this one, which must lead. A server that
+    /// started empty during its removal applied after it, and may even have got its seat back.
+    pub async fn keep_out(&self, name: &str) -> Result<(), ProposeError> {
+        let (session, raft) = self.0.replica.running().map_err(Refusal::Held)?;
+        let has_seat = membership::turn_away(&session, &raft, name).await?;
+        if has_seat { self.remove(name).await } else { Ok(()) }
+    }
+
     /// Writes a backup, for [`crate::restore`], that includes every write committed before the call.
     /// It is a file in `folder` with no name, so nothing of it outlives its reader, even in a crash.
     pub async fn backup(&self, folder: &Path) -> Result<File, BackupError> {

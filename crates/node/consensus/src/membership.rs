@@ -288,6 +288,18 @@ pub(crate) async fn remove(session: &Session, raft: &Raft, name: &str) -> Result
     drop_learners(raft, [id].into()).await
 }
 
+/// On the leader, voids the applications that `name` has made so far. Returns whether it has a seat.
+pub(crate) async fn turn_away(
+    session: &Session,
+    raft: &Raft,
+    name: &str,
+) -> Result<bool, ProposeError> {
+    let _one_change_at_a_time = session.applicants.lock().await;
+    log_removal(raft, name).await?;
+    let now = settled(raft).await.ok_or(Refusal::NotLeader)?;
+    Ok(now.membership_config.get_node(&server_id(name)).is_some())
+}
+
 /// Comes before the change, so that no later leader knows of the change and not of its reason.
 async fn log_removal(raft: &Raft, name: &str) -> Result<(), ProposeError> {
     tracing::info!("removing {name}");

@@ -1,6 +1,6 @@
 //! Adding, moving, removing and replacing servers.
 
-use tailbound_consensus::{Hold, ProposeError, Refusal, Seat};
+use tailbound_consensus::{Config, Hold, ProposeError, Refusal, Seat};
 
 use crate::harness::{Cluster, Server, eventually, free_address, name};
 
@@ -181,6 +181,25 @@ async fn a_learner_that_was_dropped_for_its_silence_may_come_back() {
     eventually("the learner is dropped", all_vote).await;
     cluster.join(2, leader).await;
     cluster.await_voters(0..3).await;
+}
+
+#[tokio::test]
+async fn a_server_that_has_applied_but_is_not_listed_yet_can_be_kept_out() {
+    let mut cluster = Cluster::of(1).await;
+    let mut walled_in = Config { seeds: cluster.seeds([0]), ..cluster.config(1) };
+    walled_in.me.peer_address = free_address().to_string();
+    cluster.running.insert(1, Server::start(walled_in).await.unwrap());
+    let passed = async || cluster.running[&1].status().hold.is_none().then_some(());
+    eventually("it passes the gate", passed).await;
+    cluster.crash(1).await;
+    cluster.running[&0].keep_out(&name(1)).await.unwrap();
+    cluster.join(1, 0).await;
+    cluster.await_hold(1, Hold::Removed).await;
+
+    cluster.join(2, 0).await;
+    cluster.await_voters([0, 2]).await;
+    cluster.running[&cluster.leader().await].keep_out(&name(2)).await.unwrap();
+    cluster.await_voters([0]).await;
 }
 
 /// For moments that are too short for a timer.

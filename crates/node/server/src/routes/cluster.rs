@@ -137,9 +137,14 @@ pub async fn remove_member(
     let node = Peer { role: Role::Server, name };
     let revoked =
         tokio::try_join!(noted, write.simply(Request::Access(revocations::of(&node)), ()));
-    revoked.map(|(_, committed)| committed).map_err(|_| {
+    let (_, committed) = revoked.map_err(|_| {
         ApiError::unknown(format!("{node} is removed; finish with `tailbound revoke {node}`"))
-    })
+    })?;
+    replica.identity.revoke(replica.applied().access().revoked_since(&Default::default()));
+    replica.consensus.keep_out(node.name.as_str()).await.map_err(|_| {
+        ApiError::unknown(format!("{node} is revoked; remove it again if it is still a member"))
+    })?;
+    Ok(committed)
 }
 
 pub async fn expect(
