@@ -17,13 +17,29 @@ since, so a fast clock deletes none.
 archive.
 It was seen to fail on the released code.
 
-**Cost.** A restarted server that hears no relay settles nothing for 4 s. The disk keeps seconds and minutes for up to two hours longer. If
-time stays behind for hours, new minutes replace old ones of the same date. Up to four seconds before the step may keep a low coverage.
+**Cost.** A restarted server that hears no relay settles nothing for 4 s. The disk keeps seconds and minutes for up to two hours longer.
+Up to four seconds before the step may keep a low coverage.
 
 **What went wrong on the way.** A review proposed setting the file aside after an hour. That would lose the weeks whenever a clock had been
 ahead for long, so it was not built. Two older tests expected the last rolled day to lose its seconds, and now look one day further back.
 
-**Still open.** Once a clock that stays behind reaches dates that were recorded before, its minutes replace those. The expected failure
-`a_clock_that_stays_behind_until_it_repeats_recorded_minutes_erases_none` loses all 600 such seconds. We weighed adding each new minute to the stored one, as a leap does, and did not build it.
-After a copy from a peer and a restart, the disk can also have minutes that are later than the memory's, and those hold the very same requests. They would count twice.
-A fix must first store which minutes a rewind left behind.
+## When time stays behind
+
+**How it showed.** Once a clock that stayed behind reached dates that were recorded before, its minutes replaced those, and their hour.
+
+**Cause.** A checkpoint took each minute in memory for the whole of that date.
+
+**Fix.** The header stores up to which date the disk may have more than the memory (`Retraced`). A delta that is admitted for such a date is
+added to the stored minute and hour too, in the checkpoint that names it. When the memory's minute is written or read, the fuller cell
+stands. A leap forward goes the same way, and no longer adds whole minutes.
+
+Adding each new minute to the stored one was rejected: after a copy from a peer, both can hold the very same requests.
+
+**Tests.** In the archive's `clocks`: `a_clock_that_stays_behind_until_it_repeats_recorded_minutes_erases_none`, which was an expected failure,
+and the four after it. They ask for exact counts through crashes, copies and failed writes.
+
+**Cost.** Until time passes the latest recorded date, each cell is merged twice and queries read the memory's minutes from the disk too. After
+a clock that was a year ahead, that lasts a year. A repeated minute cannot be split into seconds, and of two incidents that overlap it keeps the worse.
+
+**What is left.** Requests that a server has only from a copy, or for an hour that it once fetched from a peer, are never added. It keeps the
+fuller time and fetches the sum from a peer. If every server is in that position for one minute, its poorer time is lost.

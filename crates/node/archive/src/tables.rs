@@ -3,7 +3,10 @@
 //! Pages are keyed by time first, so that writes go to the end of each tier. Within a slice they are
 //! keyed by their first job, so that reading one job's cell takes one page.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use redb::{ReadableTable, Table, TableDefinition, WriteTransaction};
 use tailbound_codec::MARK;
@@ -138,36 +141,78 @@ impl<'a> Tables<'a> {
     }
 
     pub fn apply(&mut self, checkpoint: &Checkpoint) -> Result<(), Error> {
-        let Checkpoint { header, slices, late, is_repeat, .. } = checkpoint;
+        let Checkpoint { header, again, slices, late, is_repeat, .. } = checkpoint;
         let sealed = seal(&tailbound_codec::encode(header));
         // The header names the deltas that the late cells came in, which must be added only once.
         if *is_repeat && self.header.get(())?.is_some_and(|held| held.value() == sealed) {
             return Ok(());
         }
+        for (&minute, cells) in again {
+            if self.has(Tier::Minute, minute)? || self.has(Tier::Hour, Tier::Hour.start(minute))? {
+                self.add_to_rollups(minute, cells)?;
+            }
+        }
+        let mut retraced_hours = BTreeSet::new();
         for (tier, start, slice) in slices {
+            if *tier == Tier::Minute && header.retraces(*start) {
+                self.lay_over(*tier, *start, slice)?;
+                retraced_hours.insert(Tier::Hour.start(*start));
+                continue;
+            }
             if *tier == Tier::Minute && *start >= header.live_from {
                 // It is added up anew when its minutes have left memory.
                 self.remove(Tier::Hour, Tier::Hour.start(*start))?;
             }
             self.put(*tier, *start, slice)?;
         }
+        for hour in retraced_hours {
+            // It may have outlasted the minutes that it was added up from.
+            if self.has(Tier::Hour, hour)? {
+                self.lay_over(Tier::Hour, hour, &self.sum_of_minutes(hour)?)?;
+            }
+        }
         for (&(tier, start), cells) in late {
-            let hour = Tier::Hour.start(start);
             if tier == Tier::Second {
                 self.add(tier, start, cells)?;
-            // A peer's slice may hold them already. If not, it is fetched again once it does.
-            } else if self.adopted.get(hour)?.is_none() {
-                let is_summed = self.has(Tier::Hour, hour)?;
-                if is_summed {
-                    self.add(Tier::Hour, hour, cells)?;
-                }
-                if !is_summed || self.has(tier, start)? {
-                    self.add(tier, start, cells)?;
-                }
+            } else {
+                self.add_to_rollups(start, cells)?;
             }
         }
         self.header.insert((), &sealed[..])?;
         Ok(())
+    }
+
+    fn add_to_rollups(
+        &mut self,
+        minute: u64,
+        cells: &BTreeMap<JobId, Stored>,
+    ) -> Result<(), Error> {
+        let hour = Tier::Hour.start(minute);
+        // A peer's slice may hold them already. If not, it is fetched again once it does.
+        if self.adopted.get(hour)?.is_some() {
+            return Ok(());
+        }
+        let is_summed = self.has(Tier::Hour, hour)?;
+        if is_summed {
+            self.add(Tier::Hour, hour, cells)?;
+        }
+        if !is_summed || self.has(Tier::Minute, minute)? {
+            self.add(Tier::Minute, minute, cells)?;
+        }
+        Ok(())
+    }
+
+    fn lay_over(&mut self, tier: Tier, start: u64, newer: &Slice) -> Result<(), Error> {
+        let stored = slice(&self.pages, tier, start)?.unwrap_or_default();
+        self.put(tier, start, &newer.laid_over(stored.owned_cells(None)))
+    }
+
+    pub fn sum_of_minutes(&self, hour: u64) -> Result<Slice, Error> {
+        let mut parts = Vec::new();
+        for (minute, _) in entries(&self.slices, Tier::Minute, Tier::Hour.seconds(hour))? {
+            parts.extend(slice(&self.pages, Tier::Minute, minute)?);
+        }
+        Ok(Slice::sum(parts.into_iter()))
     }
 
     fn has(&self, tier: Tier, start: u64) -> Result<bool, Error> {

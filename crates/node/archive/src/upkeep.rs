@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tailbound_feed::{Header, Slice, Tier};
+use tailbound_feed::{Header, Tier};
 
 use crate::{
     Error,
-    tables::{TIERS, Tables, entries, slice},
+    tables::{TIERS, Tables, entries},
 };
 
 /// Many times what expires between two checkpoints, and little enough for one transaction.
@@ -66,11 +66,7 @@ pub(crate) fn roll_up_an_hour(tables: &mut Tables, header: &Header) -> Result<()
     else {
         return Ok(());
     };
-    let mut parts = Vec::new();
-    for (minute, _) in minutes.iter().filter(|(minute, _)| Tier::Hour.start(*minute) == hour) {
-        parts.extend(slice(&tables.pages, Tier::Minute, *minute)?);
-    }
-    tables.put(Tier::Hour, hour, &Slice::sum(parts.into_iter()))
+    tables.put(Tier::Hour, hour, &tables.sum_of_minutes(hour)?)
 }
 
 /// Returns the size of what is left. Detail makes way before any counts do: first the minutes, whose

@@ -27,6 +27,20 @@ pub struct Header {
     pub(super) blind_until: u64,
     /// The first second of each slice in memory.
     pub(super) starts: Vec<u64>,
+    #[serde(default)]
+    pub(super) retraced: Retraced,
+}
+
+/// The dates for which the disk may have requests that the memory lacks, as when time has stepped back.
+///
+/// Nothing tells whether two minutes of one date hold the same requests, so they are never added up. A delta
+/// is counted only once, though. So its cells are added to both, and of the two the fuller stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Retraced {
+    /// A whole minute.
+    pub until: u64,
+    /// Earlier seconds are not added to the disk's minutes: a copy may have forgotten that they were.
+    pub adds_from: u64,
 }
 
 impl Header {
@@ -39,6 +53,11 @@ impl Header {
     pub fn leapt_in(&self, seconds: &Range<u64>) -> u64 {
         let each = self.books.gaps.iter().map(|gap| overlap(&gap.seconds, seconds));
         each.fold(0, u64::saturating_add)
+    }
+
+    /// Whether the disk's minute of this date may have requests that the memory's lacks.
+    pub fn retraces(&self, minute: u64) -> bool {
+        minute < self.retraced.until
     }
 
     /// The slices that were in memory.
@@ -55,7 +74,8 @@ impl Header {
 
     /// Puts a history together from those slices.
     pub fn with_slices(self, slices: BTreeMap<u64, Arc<Slice>>) -> Snapshot {
-        let store = Store::restored(slices, self.rolled_until, self.blind_until);
+        let mut store = Store::restored(slices, self.rolled_until, self.blind_until);
+        store.retraced = self.retraced;
         Snapshot { books: self.books, store }
     }
 }
@@ -69,7 +89,10 @@ pub struct Checkpoint {
     pub whole: bool,
     /// Whether an attempt to write it has failed. That attempt may have committed all the same.
     pub is_repeat: bool,
-    /// Each replaces what is on disk.
+    /// What has come for minutes that the header [retraces](Header::retraces). It is added to those that
+    /// the disk has, before `slices` are written.
+    pub again: BTreeMap<u64, BTreeMap<JobId, Stored>>,
+    /// Each replaces what is on disk, but for the fuller cells of a minute that is retraced.
     pub slices: Vec<(Tier, u64, Arc<Slice>)>,
     /// What has come for seconds and minutes that are on disk alone. It is added after `slices` are written.
     pub late: BTreeMap<(Tier, u64), BTreeMap<JobId, Stored>>,

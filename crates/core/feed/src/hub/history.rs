@@ -337,6 +337,7 @@ impl History {
         Reading {
             slices: store.touching(range),
             live_from: store.live_from(),
+            retraced_until: store.retraced.until,
             blind_until: store.blind_until,
             settled: books.settled,
             now_second,

@@ -127,6 +127,8 @@ pub struct Reading {
     pub(super) slices: Vec<(Tier, u64, Arc<Slice>)>,
     /// Older slices are on disk alone.
     pub(super) live_from: u64,
+    /// Earlier minutes may be fuller on disk than in memory.
+    pub(super) retraced_until: u64,
     pub(super) blind_until: u64,
     pub(super) settled: u64,
     pub(super) now_second: u64,
@@ -216,8 +218,14 @@ impl<S: Shelf> Walk<'_, S> {
         old.sort_unstable();
         let old =
             old.into_iter().map(|(at, tier)| (tier, at, self.shelf.cells(tier, at, self.job)));
-        let live = reading.slices.iter();
-        old.chain(live.map(|(tier, at, slice)| (*tier, *at, slice.owned_cells(self.job))))
+        old.chain(reading.slices.iter().map(|&(tier, at, ref slice)| {
+            let cells = if tier == Tier::Minute && at < reading.retraced_until {
+                slice.laid_over(self.shelf.cells(tier, at, self.job)).owned_cells(self.job)
+            } else {
+                slice.owned_cells(self.job)
+            };
+            (tier, at, cells)
+        }))
     }
 }
 

@@ -259,12 +259,15 @@ impl Snapshot {
             rolled_until,
             blind_until,
             starts: self.store.slices.keys().copied().collect(),
+            retraced: self.store.retraced,
         }
     }
 
     /// Takes the end of each slice that is on the same disk, but dated after all that it holds.
     pub fn note_later_slices(&mut self, ends: impl Iterator<Item = u64>) {
-        self.store.ahead.extend(ends);
+        let Store { ahead, retraced, .. } = &mut self.store;
+        ahead.extend(ends);
+        retraced.until = ahead.last().map_or(retraced.until, |end| retraced.until.max(*end));
     }
 
     /// Cuts it into frames.

@@ -150,8 +150,22 @@ impl Slice {
         Some(merged)
     }
 
+    /// This rollup, but for the cells that are fuller in the `stored` one of its date. Those gain its bad seconds.
+    pub fn laid_over(&self, stored: Vec<(JobId, Stored)>) -> Self {
+        let mut both = self.clone();
+        for (job, mut stored) in stored {
+            let own = self.get(job).unwrap_or_default();
+            if stored.fullness() > own.fullness() {
+                stored.verdicts.join(&own.verdicts);
+                stored.unreachable = stored.unreachable.max(own.unreachable);
+                both.loose.insert(job, stored);
+            }
+        }
+        both
+    }
+
     /// The cell of one job, or all cells, in order of job.
-    pub(super) fn owned_cells(&self, job: Option<JobId>) -> Vec<(JobId, Stored)> {
+    pub fn owned_cells(&self, job: Option<JobId>) -> Vec<(JobId, Stored)> {
         let own = |(job, stored): (JobId, Cow<Stored>)| (job, stored.into_owned());
         let mut cells: Vec<_> = match job {
             Some(job) => self.get(job).map(|stored| own((job, stored))).into_iter().collect(),

@@ -15,7 +15,7 @@ use tailbound_model::JobId;
 use tailbound_sketch::{Series, Which};
 
 use super::{
-    checkpoint::{Checkpoint, Header},
+    checkpoint::{Checkpoint, Header, Retraced},
     slice::{Slice, Tier},
     stored::{Stored, Sum},
 };
@@ -107,6 +107,8 @@ struct Unwritten {
     retired: BTreeMap<(Tier, u64), Arc<Slice>>,
     /// What has come for seconds, and for minutes, that are on disk alone.
     late: BTreeMap<(Tier, u64, JobId), Stored>,
+    /// What has come for minutes that are retraced. It is in memory too.
+    again: BTreeMap<(u64, JobId), Stored>,
 }
 
 impl Unwritten {
@@ -121,6 +123,15 @@ impl Unwritten {
 
     fn add_late(&mut self, tier: Tier, second: u64, job: JobId, more: &Stored) {
         self.late.entry((tier, tier.start(second), job)).or_default().merge(more);
+    }
+
+    fn add_again(&mut self, minute: u64, job: JobId, more: &Stored) {
+        if let Some(slice) = self.retired.get_mut(&(Tier::Minute, minute)) {
+            Arc::make_mut(slice).add(job, more);
+        }
+        if self.again.len() < MAX_LATE {
+            self.again.entry((minute, job)).or_default().merge(more);
+        }
     }
 }
 
@@ -138,6 +149,7 @@ pub(super) struct Store {
     pub blind_until: u64,
     /// The ends of the slices on disk that are dated after the present, since time has stepped back.
     pub ahead: BTreeSet<u64>,
+    pub retraced: Retraced,
     /// In a copy of a peer's store, the seconds of ours that have been joined to it already.
     joined: BTreeMap<u64, Arc<Slice>>,
     /// `None` without a disk.
@@ -165,6 +177,8 @@ impl Store {
         let Some(unwritten) = &mut self.unwritten else { return };
         if !is_live {
             unwritten.add_late(Tier::Minute, second, job, &more);
+        } else if (self.retraced.adds_from..self.retraced.until).contains(&second) {
+            unwritten.add_again(Tier::Minute.start(second), job, &more);
         }
         if second < self.rolled_until && second + Tier::Second.kept() >= self.rolled_until {
             unwritten.add_late(Tier::Second, second, job, &more);
@@ -233,6 +247,7 @@ impl Store {
             header,
             whole: false,
             is_repeat: false,
+            again: BTreeMap::new(),
             slices: Vec::new(),
             late: BTreeMap::new(),
         };
@@ -246,6 +261,9 @@ impl Store {
             .extend(unwritten.writing.iter().map(|start| self.tiered(*start, &self.slices[start])));
         for ((tier, start, job), more) in mem::take(&mut unwritten.late) {
             checkpoint.late.entry((tier, start)).or_default().insert(job, more);
+        }
+        for ((minute, job), more) in mem::take(&mut unwritten.again) {
+            checkpoint.again.entry(minute).or_default().insert(job, more);
         }
         checkpoint.whole = unwritten.whole;
         self.unwritten = Some(unwritten);
@@ -375,6 +393,8 @@ impl Store {
         self.ahead.insert(self.live_from());
         self.ahead.extend(self.slices.range(minute..).map(|(start, _)| start + MINUTE));
         self.shelve(minute..u64::MAX);
+        self.retraced.until = self.retraced.until.max(self.rolled_until);
+        self.retraced.adds_from = self.retraced.adds_from.min(minute);
         (self.rolled_until, self.blind_until) = (minute, self.blind_until.min(minute));
     }
 
@@ -383,14 +403,8 @@ impl Store {
         let passed = self.ahead.range(seconds.start..=seconds.end + 2 * MINUTE);
         let Some(&end) = passed.last() else { return };
         self.ahead = self.ahead.split_off(&(end + 1));
-        self.shelve(0..self.rolled_until);
         self.roll_up_before(u64::MAX);
-        // The disk may have minutes of these dates already, which must not be replaced.
-        for (minute, slice) in mem::take(&mut self.slices) {
-            let Some(unwritten) = &mut self.unwritten else { break };
-            unwritten.changed.remove(&minute);
-            slice.cells().for_each(|(job, it)| unwritten.add_late(Tier::Minute, minute, job, &it));
-        }
+        self.shelve(0..u64::MAX);
         self.rolled_until = self.rolled_until.max(end);
     }
 
@@ -419,13 +433,19 @@ impl Store {
     /// earlier cut of ours, that is fuller than the peer's. If the two `overlap`, neither cell may be whole.
     pub fn succeed(&mut self, ours: &mut Self, mut before: Self, overlap: bool) {
         self.ahead.append(&mut ours.ahead);
+        let unshelved = if self.live_from() < ours.live_from() { ours.live_from() } else { 0 };
+        let counted_until = ours.reached_by(u64::MAX);
+        self.retraced = Retraced {
+            until: self.retraced.until.max(ours.retraced.until).max(unshelved),
+            adds_from: self.retraced.adds_from.max(ours.retraced.adds_from).max(counted_until),
+        };
         if let Some(old) = ours.unwritten.take() {
             self.attach_disk(false);
             let live_from = self.live_from();
             let is_shelved =
                 |(tier, start, _): &(Tier, u64, JobId)| *tier == Tier::Minute && *start < live_from;
             if let Some(new) = &mut self.unwritten {
-                new.retired = old.retired;
+                (new.retired, new.again) = (old.retired, old.again);
                 new.late.extend(old.late.into_iter().filter(|(key, _)| is_shelved(key)));
             }
         }

@@ -80,6 +80,20 @@ impl Verdicts {
         self.spells.iter().map(|spell| spell.bad_seconds).fold(0, u64::saturating_add)
     }
 
+    /// Takes in others of the same stretch. Two spells that overlap may be one, so only the worse stays.
+    pub(super) fn join(&mut self, other: &Self) {
+        for spell in &other.spells {
+            let is_apart = |own: &Spell| own.end <= spell.start || spell.end <= own.start;
+            if self.spells.iter().all(|own| is_apart(own) || own.missed < spell.missed) {
+                self.spells.retain(is_apart);
+                self.spells.push(*spell);
+            }
+        }
+        self.spells.sort_unstable_by_key(|spell| spell.start);
+        self.worst = other.worst.into_iter().chain(self.worst).max_by_key(|worst| worst.p99);
+        self.busy_seconds = self.busy_seconds.max(other.busy_seconds).max(self.bad_seconds());
+    }
+
     /// Adds those of a later stretch.
     pub(super) fn extend(&mut self, later: &Self) {
         self.busy_seconds = self.busy_seconds.saturating_add(later.busy_seconds);

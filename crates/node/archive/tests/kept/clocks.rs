@@ -1,11 +1,13 @@
 //! Whatever fleet time does, all is well once it is right again.
 
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use tailbound_archive::Archive;
 use tailbound_feed::History;
 use tailbound_model::{Incarnation, JobId};
 
 use crate::{
     DAY, assert_every_second,
-    rig::{EPOCH, Rig},
+    rig::{EPOCH, Rig, served},
     run_days,
 };
 
@@ -45,7 +47,6 @@ fn a_slow_clock_erases_nothing_however_long_it_lasts() {
 }
 
 #[test]
-#[should_panic = "REC-1"]
 fn a_clock_that_stays_behind_until_it_repeats_recorded_minutes_erases_none() {
     let mut rig = Rig::new(1, u64::MAX);
     rig.history.limit_memory(0);
@@ -53,8 +54,96 @@ fn a_clock_that_stays_behind_until_it_repeats_recorded_minutes_erases_none() {
     rig.now -= 1200;
     rig.run(1500);
     rig.write();
-    let counted = rig.account(0..u64::MAX).services[0].2.sketch.count();
-    assert!(counted >= 2090 * 200, "REC-1: {counted} requests are left");
+    assert_eq!(requests(&rig), 2100 * 200);
+}
+
+/// All that are dated before the present.
+fn requests(rig: &Rig) -> u64 {
+    rig.windows(1, EPOCH - DAY..rig.now, 60).iter().map(|it| it.sketch.count()).sum()
+}
+
+fn assert_shows(rig: &mut Rig, seconds: u64) {
+    rig.write();
+    assert_eq!(requests(rig), seconds * 200);
+}
+
+#[test]
+fn repeated_minutes_and_hours_count_once_through_crashes_copies_and_failed_writes() {
+    for (seed, memory) in [(1, 0), (2, 30_000), (3, usize::MAX / 4)] {
+        let (mut rig, mut random) = (Rig::new(1, u64::MAX), SmallRng::seed_from_u64(seed));
+        let mut ran = 0;
+        rig.writes = false;
+        for (from, to) in [(0, 8000), (1000, 9000), (2000, 17_000)] {
+            rig.now = EPOCH + from;
+            while rig.now < EPOCH + to {
+                let seconds = random.random_range(100..400);
+                rig.history.limit_memory(memory);
+                rig.run(seconds);
+                rig.write();
+                rig.run(30);
+                ran += seconds + 30;
+                match random.random_range(0..4) {
+                    0 => rig.restart(),
+                    1 => drop(rig.history.finish_refill(Some(rig.history.snapshot())).unwrap()),
+                    fault => {
+                        let checkpoint = rig.history.checkpoint();
+                        if fault == 2 {
+                            rig.archive.write(&checkpoint).unwrap();
+                        }
+                        rig.history.handle_write_failed(checkpoint);
+                        rig.write();
+                    }
+                }
+            }
+            rig.run(1);
+            rig.write();
+            ran += 1;
+        }
+        assert_shows(&mut rig, ran);
+    }
+}
+
+#[test]
+fn a_copy_that_brings_back_the_minutes_from_before_a_step_counts_none_twice() {
+    let mut rig = Rig::new(1, u64::MAX);
+    rig.history.limit_memory(30_000);
+    rig.run(4000);
+    let peers = rig.history.snapshot();
+    rig.now = EPOCH - 300;
+    (rig.now - 100..rig.now).for_each(|second| drop(rig.history.poll(second)));
+    rig.write();
+    assert!(rig.archive.view().catalogue().unwrap().1.rolled_until < EPOCH);
+    rig.history.finish_refill(Some(peers)).unwrap();
+    rig.write();
+    rig.restart();
+    rig.history.limit_memory(30_000);
+    rig.run(4800);
+    assert_shows(&mut rig, 8800);
+}
+
+#[test]
+fn a_repeated_hour_keeps_the_requests_of_minutes_that_had_made_way() {
+    let mut rig = Rig::new(1, 20_000);
+    rig.history.limit_memory(0);
+    rig.run(4000);
+    assert_eq!(rig.windows(1, EPOCH..EPOCH + 60, 60)[0].seconds, 3600);
+    rig.archive = Archive::new(rig.folder.path(), u64::MAX);
+    rig.now = EPOCH + 600;
+    rig.run(4000);
+    assert_shows(&mut rig, 8000);
+}
+
+#[test]
+fn a_repeated_minute_keeps_the_incidents_of_both_times() {
+    let mut rig = Rig::new(1, u64::MAX);
+    rig.history.limit_memory(0);
+    rig.run(600);
+    rig.now -= 1200;
+    rig.serve = Box::new(|second, _| served(second - 45));
+    rig.run(1500);
+    let (_, _, all) = &rig.account(EPOCH..EPOCH + 60).services[0];
+    let spells = all.verdicts.spells.iter().map(|it| (it.start - EPOCH, it.failed));
+    assert_eq!(Vec::from_iter(spells), [(0, 60), (45, 60)]);
 }
 
 #[test]
