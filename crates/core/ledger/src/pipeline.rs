@@ -56,6 +56,26 @@ pub struct RunTerms {
     pub after: BTreeMap<JobKey, u32>,
 }
 
+/// A run whose turn has come while its tasks could not be queued. Each team's smallest sorts first.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct HeldRun {
+    team: String,
+    tasks: u32,
+    job: JobId,
+    run: u32,
+}
+
+impl HeldRun {
+    fn of(job: &Job, run: &BatchRun) -> Self {
+        Self { team: job.name().team().into(), tasks: run.tasks, job: job.id, run: run.id }
+    }
+
+    /// Sorts after every run of its team.
+    fn end_of_team(&self) -> Self {
+        Self { team: self.team.clone(), tasks: u32::MAX, job: JobId(u64::MAX), run: u32::MAX }
+    }
+}
+
 impl BatchRun {
     /// Whether it waits or runs.
     pub fn is_open(&self) -> bool {
@@ -261,6 +281,7 @@ impl Ledger {
             None => format!("{job}, which has not been submitted"),
         };
         let awaited = Vec::from_iter(run.awaits.iter().map(describe)).join(" and for ");
+        let awaited = if awaited.is_empty() { "room in the queue" } else { &awaited };
         (run.state == RunState::Waiting).then(|| format!("waits for {awaited}"))
     }
 
@@ -362,13 +383,17 @@ impl Ledger {
         self.ended_runs.insert(id);
     }
 
-    /// Also keeps the index of followers in step.
+    /// Also keeps the indexes of followers and of held runs in step.
     fn set_awaited(&mut self, id: JobId, run: u32, awaits: Box<[(JobKey, u32)]>) {
         let Some(listed) = self.run_mut(id, run) else { return };
         for (job, _) in std::mem::replace(&mut listed.awaits, awaits.clone()) {
             self.followers.remove(&(job, id, run));
         }
         self.followers.extend(awaits.into_iter().map(|(job, _)| (job, id, run)));
+        let job = &self.jobs[&id];
+        if let Some(run) = job.run_numbered(run).filter(|_| !self.held_runs.is_empty()) {
+            self.held_runs.remove(&HeldRun::of(job, run));
+        }
     }
 
     /// Starts or skips each of the job's waiting runs whose turn is decided.
@@ -378,15 +403,17 @@ impl Ledger {
             let is_pending = |it: &&_| self.state_of_run(it) != Some(RunState::Succeeded);
             let awaits: Box<[_]> = run.awaits.iter().filter(is_pending).cloned().collect();
             // A run that waits for nothing was checked with its request.
-            let is_released = awaits.is_empty() && !run.awaits.is_empty();
-            let no_room =
-                is_released.then(|| self.check_room_for_run(&job, run.tasks).err()).flatten();
-            let dead_end = awaits.iter().find_map(|it| self.dead_end(it));
-            if let Some(reason) = dead_end.or(no_room.map(|refusal| refusal.to_string())) {
+            let held = HeldRun::of(&job, run);
+            let is_released =
+                awaits.is_empty() && (!run.awaits.is_empty() || self.held_runs.contains(&held));
+            if let Some(reason) = awaits.iter().find_map(|it| self.dead_end(it)) {
                 self.close(id, run.id, RunState::Skipped, &reason);
                 Arc::make_mut(&mut self.job_mut(id).run).skipped = true;
                 let told = format!("run {}, since {reason}", run.id);
                 self.record(Event::new(EventKind::RunSkipped).job(job.name()).because(&*told));
+            } else if is_released && self.check_room_for_run(&job, run.tasks).is_err() {
+                self.set_awaited(id, run.id, awaits);
+                self.held_runs.insert(held);
             } else if awaits.is_empty() {
                 self.set_awaited(id, run.id, awaits);
                 self.run_mut(id, run.id).into_iter().for_each(|it| it.state = RunState::Running);
@@ -394,6 +421,24 @@ impl Ledger {
             } else {
                 self.set_awaited(id, run.id, awaits);
             }
+        }
+    }
+
+    /// Starts the held runs for which a command has made room.
+    pub(crate) fn release_held_runs(&mut self) {
+        let fits = |held: &&HeldRun| {
+            self.job(held.job).is_some_and(|job| self.check_room_for_run(job, held.tasks).is_ok())
+        };
+        let (mut jobs, mut next) = (BTreeSet::new(), self.held_runs.get_min());
+        while let Some(first) = next {
+            let end = first.end_of_team();
+            let of_team = self.held_runs.range(first.clone()..end.clone());
+            jobs.extend(of_team.take_while(fits).map(|held| held.job));
+            next = self.held_runs.range(end..).next();
+        }
+        for job in jobs {
+            self.review_waits(job);
+            self.index_job(job);
         }
     }
 

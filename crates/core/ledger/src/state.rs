@@ -88,6 +88,9 @@ pub struct Ledger {
     /// The jobs of which the command being applied has ended a run.
     #[serde(default)]
     pub(crate) ended_runs: std::collections::BTreeSet<JobId>,
+    /// The runs that wait only for room in a queue.
+    #[serde(default)]
+    pub(crate) held_runs: OrdSet<crate::pipeline::HeldRun>,
 }
 
 /// Tasks by state. The last two count from the cluster's start.

@@ -101,6 +101,7 @@ impl Ledger {
             }
         };
         self.events.by = None;
+        self.release_held_runs();
         self.pass_on_ends();
         let outcome = result.map_or_else(Outcome::from, Outcome::Accepted);
         if let Some(key) = command.key

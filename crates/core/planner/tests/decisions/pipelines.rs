@@ -1,6 +1,6 @@
 //! Numbered runs, and `after`.
 
-use tailbound_ledger::{AccessChange, JobState, Outcome, RunTerms};
+use tailbound_ledger::{AccessChange, JobState, Outcome, RunTerms, Setting};
 use tailbound_model::{
     RunState::{self, *},
     Secret,
@@ -103,6 +103,39 @@ fn waiting_runs_are_bounded_and_keep_their_secrets() {
         world.request(Request::Access(AccessChange::RemoveSecret(key()))),
         "uses the secret",
     );
+}
+
+#[test]
+fn a_run_whose_turn_comes_while_its_teams_queue_is_full_waits_for_room() {
+    let mut world = world();
+    for team in ["ads", "pay"] {
+        world.set_team(team, &[Setting::MaxQueued(Some(20))]);
+        for job in [
+            "a ok; tasks = 1; schedule = '* * * * *'",
+            "b ok; tasks = 10; schedule = '* * * * *'; after = ['a']",
+            "c ok; tasks = 15; after = ['a']",
+            "d ok; tasks = 5; after = ['a']",
+            "other slow; tasks = 18; max_running = 1",
+        ] {
+            world.accept(&format!("{job}; team = '{team}'"));
+        }
+    }
+    world.run(70);
+    let firsts =
+        |world: &World, team| ["b", "c", "d"].map(|it| states(world, &format!("{team}/{it}"))[0]);
+    assert_eq!(firsts(&world, "pay"), [Waiting; 3]);
+    let why = world.ledger.explain_wait(&world.job("pay/b").runs()[0]);
+    assert_eq!(why.unwrap(), "waits for room in the queue");
+
+    for job in ["pay/d", "pay/other"] {
+        world.request(Request::Stop { job: job.parse().unwrap() });
+    }
+    assert_eq!(firsts(&world, "pay"), [Running, Waiting, Stopped]);
+    world.run_checking(60, |world| world.ledger.check_team_queue("pay", 0, 0).unwrap());
+    assert_eq!(firsts(&world, "pay"), [Succeeded, Succeeded, Stopped]);
+    assert_eq!(firsts(&world, "ads"), [Waiting; 3]);
+    world.set_team("ads", &[Setting::MaxQueued(None)]);
+    assert_eq!(firsts(&world, "ads"), [Running; 3]);
 }
 
 #[test]
