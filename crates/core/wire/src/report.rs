@@ -84,13 +84,13 @@ pub struct Report {
     pub cpu_times: Vec<CpuTime>,
 }
 
-/// All the CPU time that one launch of a best-effort task has used. The ledger counts only what is more
+/// All the CPU time that a best-effort task has used from one launch on. The ledger counts only what is more
 /// than it has heard before, so neither a repeat nor a new start of the agent counts anything twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CpuTime {
     /// The task.
     pub task: TaskId,
-    /// Rises each time that its host starts it again.
+    /// The launch with which the sum begins. A later one begins a new sum.
     pub launch: u32,
     /// By the kernel's counter.
     pub micros: u64,

@@ -19,6 +19,7 @@
 //! private/keeper.{sock,lock,log}
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
+//! private/tasks/TASK/spent     the CPU time of a best-effort task's ended launches
 //! private/tasks/TASK/run       written by the keeper
 //! private/tasks/TASK/exit      filled in if the task outlived its keeper, or ended on a full disk
 //! private/tasks/TASK/overran   left by the keeper or its reaper if the task outlived its `timeout`
@@ -260,6 +261,10 @@ impl Folder {
 
     pub fn task(&self, task: TaskId) -> PathBuf {
         self.tasks().join(task.to_string())
+    }
+
+    pub fn spent(&self, task: TaskId) -> PathBuf {
+        self.task(task).join("spent")
     }
 
     pub fn record(&self, task: TaskId) -> PathBuf {

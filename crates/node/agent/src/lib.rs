@@ -34,6 +34,7 @@ mod questions;
 mod record;
 mod residents;
 mod router;
+mod spent;
 mod startup;
 mod supervisor;
 mod teardown;

@@ -28,6 +28,7 @@ use crate::{
     ports::{Claim, PortRange},
     record::Record,
     router::Router,
+    spent::Spent,
     tree,
     volumes::{Survey, Volumes},
 };
@@ -50,6 +51,8 @@ struct Tenant {
     overflowing: bool,
     /// The most CPU time that was seen of it, where that goes with its processes.
     cpu_seen: Duration,
+    /// By its launches that have ended, if it is best-effort.
+    spent: Spent,
     /// Whether it was launched ahead, and has not begun. Nothing of it is measured meanwhile.
     is_held: bool,
 }
@@ -93,7 +96,8 @@ impl Residents {
             let ports = record.ports.iter().flat_map(|p| p.named.values().chain([&p.main]));
             let claims = ports.filter_map(|port| Claim::exactly(*port).ok()).collect();
             let group = isolation.task(launch::key(task, &record.memo.assignment));
-            residents.insert(task, Tenant::new(record, group, claims));
+            let spent = Spent::load(&folder.spent(task));
+            residents.insert(task, Tenant { spent, ..Tenant::new(record, group, claims) });
         }
         let known = |key| residents.values().any(|resident| resident.group.key() == key);
         let strays = isolation.tasks().into_iter().filter(|key| !known(*key));
@@ -251,18 +255,12 @@ impl Residents {
         }
     }
 
-    /// Which launch of the task this is, if it is best-effort.
-    pub fn best_effort_launch(&self, task: TaskId) -> Option<u32> {
-        let resident = self.residents.get(&task).filter(|it| !it.group.key().committed)?;
-        Some(resident.record.memo.attempt)
-    }
-
-    /// Each running best-effort task, with its launch and that launch's CPU time.
-    pub fn cpu_times(&self) -> impl Iterator<Item = (TaskId, u32, Duration)> {
-        let running = self.residents.iter().filter(|(_, resident)| resident.watched);
-        running.filter_map(|(task, resident)| {
-            Some((*task, self.best_effort_launch(*task)?, resident.group.cpu_time().ok()?))
-        })
+    /// The CPU time of all of a best-effort task's launches, if it has used any.
+    pub fn cpu_time(&self, task: TaskId) -> Option<Duration> {
+        let Tenant { record, group, watched, spent, .. } =
+            self.residents.get(&task).filter(|it| !it.group.key().committed)?;
+        let running = watched.then(|| group.cpu_time().ok()).flatten().unwrap_or_default();
+        Some(spent.with(record.memo.attempt, running).total()).filter(|it| !it.is_zero())
     }
 
     /// The slow work that [`Self::prepare`] needs the result of, if the task's volumes exist.
@@ -421,12 +419,19 @@ impl Residents {
         }
         let out_of_memory = resident.group.oom_kills() > 0;
         let cpu = resident.group.cpu_time().ok().map(|cpu| cpu.max(resident.cpu_seen));
+        let cpu = cpu.filter(|_| !resident.is_held);
+        if let Some(cpu) = cpu.filter(|cpu| !cpu.is_zero() && !resident.group.key().committed) {
+            resident.spent = resident.spent.with(resident.record.memo.attempt, cpu);
+            if let Err(error) = resident.spent.store(&self.folder.spent(task)) {
+                tracing::warn!(%task, %error, "cannot store a task's CPU time");
+            }
+        }
         if std::mem::take(&mut resident.watched) {
             self.guard.exited(task);
         }
         // This fails for a moment while the kernel lets go of a process, and is then tried again.
         resident.group.remove().ok()?;
-        Some((out_of_memory, cpu.filter(|_| !resident.is_held)))
+        Some((out_of_memory, cpu))
     }
 
     pub fn forget(&mut self, task: TaskId) {
@@ -480,6 +485,7 @@ impl Tenant {
             aftermath,
             overflowing,
             cpu_seen: Duration::ZERO,
+            spent: Spent::default(),
             is_held: false,
         }
     }

@@ -121,6 +121,7 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     let mut this =
         Supervisor { parts, keeper, chores, applied, probes, pulls, surveys, pulling, disk, cache };
     this.handle_update(runs);
+    this.report_cpu_times();
     this.parts.guard.adopted_all();
     this.parts.uplink.alive(this.parts.lifecycle.alive());
     let has_room = this.disk.look(clock::now()).is_none();
@@ -201,10 +202,7 @@ impl Supervisor {
         self.parts.residents.note_cpu_times();
         self.chores += 1;
         if self.chores.is_multiple_of(CpuTime::INTERVAL.div_duration_f64(CHORE_INTERVAL) as u64) {
-            let Parts { residents, uplink, .. } = &self.parts;
-            residents
-                .cpu_times()
-                .for_each(|(task, launch, used)| uplink.cpu_time(task, launch, used));
+            self.report_cpu_times();
         }
         if self.chores.is_multiple_of(2) {
             self.keeper.send(Request::Heartbeat);
@@ -215,6 +213,13 @@ impl Supervisor {
             }
         }
         self.disk.relieve(&mut self.parts.residents, &self.cache);
+    }
+
+    fn report_cpu_times(&self) {
+        let Parts { residents, uplink, .. } = &self.parts;
+        for (task, _) in residents.memos() {
+            residents.cpu_time(task).into_iter().for_each(|used| uplink.cpu_time(task, used));
+        }
     }
 
     async fn replace_keeper(&mut self) -> anyhow::Result<()> {
@@ -433,8 +438,8 @@ impl Supervisor {
                 if let Some((out_of_memory, cpu)) = residents.reap(task) {
                     metrics.out_of_memory.inc_by(out_of_memory.into());
                     lifecycle.handle_emptied(clock::now(), task, out_of_memory);
-                    if let Some((launch, cpu)) = residents.best_effort_launch(task).zip(cpu) {
-                        uplink.cpu_time(task, launch, cpu);
+                    if let Some(used) = residents.cpu_time(task) {
+                        uplink.cpu_time(task, used);
                     }
                     if let Some((succeeded, cpu)) = lifecycle.batch_result(task).zip(cpu) {
                         uplink.attempt(succeeded, cpu);

@@ -201,10 +201,10 @@ impl Uplink {
         self.shared.change(|state| state.feed.push_notice(notice));
     }
 
-    /// Reports all the CPU time of one launch of a best-effort task. It goes with the next report, so
+    /// Reports all the CPU time of a best-effort task, from its first launch on. It goes with the next report, so
     /// call it before the task's last status.
-    pub fn cpu_time(&self, task: tailbound_model::TaskId, launch: u32, used: Duration) {
-        let time = tailbound_wire::CpuTime { task, launch, micros: used.as_micros() as u64 };
+    pub fn cpu_time(&self, task: tailbound_model::TaskId, used: Duration) {
+        let time = tailbound_wire::CpuTime { task, launch: 1, micros: used.as_micros() as u64 };
         self.shared.state.lock().feed.push_cpu_time(time);
     }
 

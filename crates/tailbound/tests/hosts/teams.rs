@@ -1,10 +1,11 @@
 //! Teams' jobs on a real host.
 
+use tailbound_devcluster::Cluster;
 use tailbound_model::Secret;
 
 use crate::{
     common::{self, eventually},
-    support::logs_with,
+    support::{Scratch, is_root, logs_with, task_where},
 };
 
 const DB: &str = r#"
@@ -54,6 +55,14 @@ async fn namesakes_share_no_user_folder_or_secret_and_a_bare_call_stays_in_the_t
     eventually("the team's own job", async || answers(&said[0]).await.then_some(())).await;
 }
 
+fn charged_seconds(cluster: &Cluster) -> f64 {
+    let mut report = cluster.command();
+    report.args(["report", "--by", "team", "--csv", "--provisional"]);
+    let csv = String::from_utf8(report.output().unwrap().stdout).unwrap();
+    let line = csv.lines().find(|line| line.starts_with("pay,0.000000,0.000000,")).expect(&csv);
+    line.split(',').nth(3).unwrap().parse::<f64>().unwrap() * 3600.0
+}
+
 /// Computes until it has had four seconds, by the kernel's count.
 const BURN: &str = r#"
     name = "burn"
@@ -78,12 +87,33 @@ async fn usage_agrees_with_the_kernel_through_restarts_of_the_agent_and_the_serv
     }
     eventually("the end", async || counts().await.filter(|it| it.succeeded == 2)).await;
 
-    let mut report = cluster.command();
-    report.args(["report", "--by", "team", "--csv", "--provisional"]);
-    let csv = String::from_utf8(report.output().unwrap().stdout).unwrap();
-    let line = csv.lines().find(|line| line.starts_with("pay,0.000000,0.000000,")).expect(&csv);
-    let seconds = line.split(',').nth(3).unwrap().parse::<f64>().unwrap() * 3600.0;
+    let seconds = charged_seconds(&cluster);
     // Without cgroups, a task's last half second ends with its process.
     let least = if rustix::process::geteuid().is_root() { 7.84 } else { 5.0 };
-    assert!((least..8.16).contains(&seconds), "{seconds} s in {csv}");
+    assert!((least..8.16).contains(&seconds), "{seconds} s");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn launches_that_ended_while_the_server_was_down_are_charged_by_the_next_agent() {
+    let (scratch, mut cluster) = (Scratch::new(), common::start(common::small_config(1)).await);
+    cluster.client().set_team("pay", Default::default()).await.unwrap();
+    // Its first two launches compute for a second each, and fail.
+    let script = "echo >> $S/launches; [ $(wc -l < $S/launches) -gt 2 ] && exec sleep 999
+        until [ -e $S/go ]; do sleep 0.2; done
+        while read -r _ _ _ _ _ _ _ _ _ _ _ _ _ user system _ < /proc/self/stat
+        do [ $((user + system)) -ge 100 ] && exit 1; done";
+    scratch.submit(&cluster, "it", script, "team = 'pay'\nclass = 'best-effort'").await;
+    let launched = async |times| (scratch.lines("launches").len() >= times).then_some(());
+    eventually("the first launch", async || launched(1).await).await;
+    cluster.kill("server-1").unwrap();
+    scratch.touch("go");
+    eventually("the third launch", async || launched(3).await).await;
+    cluster.kill("host-1").unwrap();
+    cluster.restart("host-1").unwrap();
+    cluster.restart("server-1").unwrap();
+    task_where(&cluster, "pay/it", |task| task.restarts >= 2).await;
+
+    // Without cgroups, a replica's CPU time ends with its process.
+    let (seconds, least) = (charged_seconds(&cluster), if is_root() { 1.96 } else { 0.0 });
+    assert!((least..2.9).contains(&seconds), "{seconds} s");
 }

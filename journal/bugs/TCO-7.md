@@ -1,0 +1,17 @@
+# TCO-7: an agent's restart during a server outage lost teams' CPU usage
+
+**Found by** a model tester.
+
+**How it showed.** A task used 3 core-seconds and ended while the server was down. Its agent was restarted, and its team was charged nothing.
+A replica in a crash loop lost its ended launches in the same way.
+
+**Cause.** A launch's cgroup is removed when it ends. From then until a server confirmed the report, its CPU time was only in the agent's memory.
+
+**Fix.** Before it removes the group, the agent adds the launch to the task's `spent` file. It reports the sum of all launches, also when it
+starts, before any status. The ledger counts only what is more than it has heard, so nothing counts twice.
+
+**Tests.** `teams::launches_that_ended_while_the_server_was_down_are_charged_by_the_next_agent` among the host tests, and the one in `spent.rs`.
+
+**Cost.** One small write, without a sync, for each best-effort launch. If the disk is full, the sum stays in memory alone, and the agent warns.
+
+**Rejected.** A list of unconfirmed launches grows without bound in a crash loop.
