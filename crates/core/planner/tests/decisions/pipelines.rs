@@ -111,16 +111,19 @@ fn a_run_whose_turn_comes_while_its_teams_queue_is_full_waits_for_room() {
     for team in ["ads", "pay"] {
         world.set_team(team, &[Setting::MaxQueued(Some(20))]);
         for job in [
-            "a ok; tasks = 1; schedule = '* * * * *'",
             "b ok; tasks = 10; schedule = '* * * * *'; after = ['a']",
             "c ok; tasks = 15; after = ['a']",
             "d ok; tasks = 5; after = ['a']",
-            "other slow; tasks = 18; max_running = 1",
         ] {
             world.accept(&format!("{job}; team = '{team}'"));
         }
     }
     world.run(70);
+    for team in ["ads", "pay"] {
+        world.accept(&format!("other slow; tasks = 18; max_running = 1; team = '{team}'"));
+        world.accept(&format!("a ok; tasks = 1; team = '{team}'"));
+    }
+    world.run(10);
     let firsts =
         |world: &World, team| ["b", "c", "d"].map(|it| states(world, &format!("{team}/{it}"))[0]);
     assert_eq!(firsts(&world, "pay"), [Waiting; 3]);
