@@ -18,4 +18,7 @@ After it, that test passed 30 of 30 runs.
 
 **A wrong guess.** A new test took a reset two bytes behind a stream's end for a stale one. A true reset can be there too, when it answers an earlier packet.
 
+**A bug that the fix caused.** It took the later of two SYN cookies for the stream's start. A model tester showed a slow client that took the first, and whose good requests then counted as errors.
+Where the numbers differ, the service's first bytes now say where its stream starts. The test is `a_client_may_take_the_first_of_several_numbers`.
+
 **Left.** After the handshake, a stale reset is believed if its number falls within the stream or the 16 MiB after it.

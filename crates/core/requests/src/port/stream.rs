@@ -54,11 +54,12 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    /// A repeated SYN may be answered with another number than the first was.
+    /// A repeated SYN may be answered with another number than the first was. The peer may take either,
+    /// so only the first bytes tell.
     pub fn open(&mut self, sequence: u32) {
         if self.next == self.first {
-            self.first = Some(sequence.wrapping_add(1));
-            self.next = self.first;
+            let offered = sequence.wrapping_add(1);
+            self.next = (*self.first.get_or_insert(offered) == offered).then_some(offered);
         }
     }
 

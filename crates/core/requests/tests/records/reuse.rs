@@ -87,3 +87,17 @@ fn a_repeated_syn_may_be_accepted_with_another_number() {
         assert_eq!(wire.ask(1000, GET).reply(1002, OK).requests(1100), "2");
     }
 }
+
+#[test]
+fn a_client_may_take_the_first_of_several_numbers() {
+    for distance in DISTANCES {
+        let mut wire = Wire::open();
+        let taken = wire.sequences;
+        for _ in 0..2 {
+            wire.sequences[1] = wire.sequences[1].wrapping_add_signed(distance / 2);
+            wire.flag(1000, false, SYN).flag(1000, true, SYN);
+        }
+        wire.sequences = taken;
+        assert_eq!(wire.ask(1000, GET).reply(1002, OK).requests(1100), "2");
+    }
+}
