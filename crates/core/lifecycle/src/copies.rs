@@ -1,6 +1,6 @@
 //! Whether a replica may start on the copy of its volumes that a move has named.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, path::Path};
 
 use tailbound_wire::{Checksum, Checksums, Source, VolumeId, VolumeUse};
 
@@ -18,6 +18,8 @@ pub enum CopyCheck {
 /// Compares the folder at `path`, which has these `checksums`, with the source of its move.
 ///
 /// `has_arrived` says that a task was already let start on it, so that it is newer than its source.
+/// Its absence proves the opposite only of a folder that still has its source's name: releases up to 0.3
+/// kept no such note, and a full disk may refuse it.
 pub fn check_copy(
     volume: &VolumeUse,
     has_arrived: bool,
@@ -32,6 +34,11 @@ pub fn check_copy(
         Some(Source::Read(_)) if checksums.is_empty() => format!(
             "its volumes are missing from {path}; copy them there from their old host, and it \
              starts once the copy is whole"
+        ),
+        Some(Source::Read(source)) if Path::new(path).ends_with(volume.id.to_string()) => format!(
+            "{path} differs from its source, and may be the newer one: if the replica has run on it \
+             since the move, do not overwrite it. {waiver}. If it never ran there, finish the copy: {}",
+            differences(checksums, source)
         ),
         Some(Source::Read(source)) => format!(
             "the copy in {path} differs from its source: {}. Copy it again with `rsync -a --delete \
@@ -76,10 +83,26 @@ mod tests {
         volumes.iter().map(|(name, sha256)| ((*name).into(), checksum(sha256))).collect()
     }
 
-    fn check(source: Source, has_arrived: bool, copy: &Checksums) -> CopyCheck {
+    fn moved(source: Source) -> VolumeUse {
         let (id, source) = ("db.0.7".parse().unwrap(), Some(source));
-        let volume = VolumeUse { id, must_exist: true, moved_from: vec![6], held: false, source };
-        check_copy(&volume, has_arrived, ("/v/db.0.6", copy))
+        VolumeUse { id, must_exist: true, moved_from: vec![6], held: false, source }
+    }
+
+    fn check(source: Source, has_arrived: bool, copy: &Checksums) -> CopyCheck {
+        check_copy(&moved(source), has_arrived, ("/v/db.0.6", copy))
+    }
+
+    #[test]
+    fn nobody_is_told_to_overwrite_a_folder_that_the_replica_may_have_run_on() {
+        let volume = moved(Source::Read(checksums(&[("data", "before the move")])));
+        let held = checksums(&[("data", "after it")]);
+        for (path, may_have_run) in [("/v/db.0.6", false), ("/v/db.0.7", true)] {
+            let CopyCheck::Refused(told) = check_copy(&volume, false, (path, &held)) else {
+                panic!()
+            };
+            assert_eq!(told.contains("rsync"), !may_have_run, "{told}");
+            assert_eq!(told.contains("may be the newer one"), may_have_run, "{told}");
+        }
     }
 
     #[test]

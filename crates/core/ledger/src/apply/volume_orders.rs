@@ -307,11 +307,18 @@ impl Ledger {
         } else if source.is_arriving() || !source.moved_from().is_empty() {
             let original =
                 source.arrival().and_then(|it| it.from).map_or(source.folder().serial, |it| it.0);
-            format!(
-                "the replica has yet to start on the copy on {}. To compare with the original, \
-                 add --copy {original}",
-                host.name()
-            )
+            let name = host.name();
+            match source.on_disk {
+                // It has its own name, and neither a backup nor format 2 knows of every start.
+                OnDisk::Made => format!(
+                    "the copy on {name} may be newer than the original. Start the replica there \
+                     first, or only if it never ran there, add --copy {original}"
+                ),
+                _ => format!(
+                    "the replica has yet to start on the copy on {name}. To compare with the \
+                     original, add --copy {original}"
+                ),
+            }
         } else if host.standing != Standing::Present {
             format!("{} is silent, so it cannot checksum {id}. Bring that host back", host.name())
         } else if self.users_of(source).next().is_some() {
