@@ -168,7 +168,7 @@ impl Job {
 impl Ledger {
     /// Whether `host` lacks a label that the place of `task` needs. A canary's `require` moves no old replica.
     pub fn is_misplaced(&self, job: &Job, task: &Task, host: &crate::Host) -> bool {
-        !job.is_held(task.index) && self.missing_label(host, job.spec()).is_some()
+        !job.is_held(task.index) && self.missing_label_for(Some(task), host, job.spec()).is_some()
     }
 
     fn canary_mut(&mut self, id: JobId, version: u32) -> Result<&mut CanaryStage, Conflict> {

@@ -9,7 +9,7 @@ use imbl::OrdMap;
 use tailbound_model::JobSpec;
 use tailbound_wire::{Hello, NO_USERS, SECRETS_WITHOUT_ROOT};
 
-use crate::{Host, Ledger};
+use crate::{Host, Ledger, Task};
 
 /// The labels that an operator gave each host, under its name as in [`crate::Access::enrolled`].
 pub(crate) type Vouched = OrdMap<String, BTreeMap<String, String>>;
@@ -25,6 +25,17 @@ impl Ledger {
 
     /// The first label that `spec` requires, and that `host` lacks or is not believed to have.
     pub fn missing_label<'a>(&self, host: &Host, spec: &'a JobSpec) -> Option<(&'a str, &'a str)> {
+        self.missing_label_for(None, host, spec)
+    }
+
+    /// The same for a `task` that is there already. If an earlier release gave it its secrets on a host
+    /// without root, to stop it would take none of them back.
+    pub(crate) fn missing_label_for<'a>(
+        &self,
+        task: Option<&Task>,
+        host: &Host,
+        spec: &'a JobSpec,
+    ) -> Option<(&'a str, &'a str)> {
         let is_trusting = !spec.template.has_secrets();
         let node = || format!("agent/{}", host.name());
         let is_vouched = |(key, value): (&str, &str)| {
@@ -37,7 +48,9 @@ impl Ledger {
             host.hello.labels.get(key).is_none_or(|it| it != value) || !is_believed()
         });
         let is_exposed = || shares_user(&host.hello) || self.access.exposed.contains(&node());
-        let lacks_permit = || !is_trusting && is_exposed() && !is_vouched(SECRETS_WITHOUT_ROOT);
+        let needs_permit =
+            !is_trusting && task.is_none_or(|it| it.id.0 > self.last_task_of_format_3);
+        let lacks_permit = || needs_permit && is_exposed() && !is_vouched(SECRETS_WITHOUT_ROOT);
         let unknown = || Some((NEWER_AGENT, host.too_old_for(&spec.template)?));
         missing.or_else(|| lacks_permit().then_some(SECRETS_WITHOUT_ROOT)).or_else(unknown)
     }

@@ -20,6 +20,25 @@ use crate::{Ledger, Token};
 pub(crate) struct Recovery {
     pub lists: Lists,
     pub search: Search,
+    #[serde(default)]
+    pub gaps: Gaps,
+}
+
+/// The epochs whose ends the awaited lists must tell of. A second restore does not close the first one's gap.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Gaps {
+    /// That of the latest backup.
+    latest: u64,
+    /// The first of which no list at all has come.
+    unlisted: u64,
+    /// For each relay that an earlier restore still awaited, that of its backup.
+    earlier: OrdMap<String, u64>,
+}
+
+impl Gaps {
+    fn owed_by(&self, relay: &str) -> u64 {
+        self.earlier.get(relay).copied().unwrap_or(self.latest)
+    }
 }
 
 /// The lists, kept by servers and relays, of what was revoked and of the hosts with volumes.
@@ -81,6 +100,28 @@ impl RecoveryStep {
 }
 
 impl Ledger {
+    /// Notes that the rest of the present epoch is unknown. Earlier gaps stay while anything waits for them.
+    pub(crate) fn open_gap(&mut self) {
+        let (latest, before) = (self.version.epoch, &self.recovery.gaps);
+        let mut gaps = Gaps { latest, unlisted: latest, earlier: OrdMap::new() };
+        if let Lists::Awaited { relays, has_one, suspended } = &self.recovery.lists
+            && (self.awaits_resume() || !suspended.is_empty())
+        {
+            gaps.earlier = relays.iter().map(|it| (it.clone(), before.owed_by(it))).collect();
+            if !has_one {
+                gaps.unlisted = before.unlisted;
+            }
+        }
+        self.recovery.gaps = gaps;
+    }
+
+    /// Whether `relay`, whose folder dates from the epoch `enrolled`, saw what its lists are awaited for.
+    pub fn is_witness(&self, relay: &str, enrolled: u64) -> bool {
+        let Recovery { lists, gaps, .. } = &self.recovery;
+        let is_first = matches!(lists, Lists::Awaited { has_one: false, .. });
+        enrolled <= gaps.owed_by(relay) && (!is_first || enrolled <= gaps.unlisted)
+    }
+
     /// Has a ledger that is being restored wait for the relays' lists. `has_list` says that its own
     /// server has one from the backup's epoch.
     pub fn await_lists(&mut self, has_list: bool) {

@@ -88,6 +88,9 @@ pub struct Ledger {
     /// The jobs of which the command being applied has ended a run.
     #[serde(default)]
     pub(crate) ended_runs: std::collections::BTreeSet<JobId>,
+    /// The last task of a release that still placed secrets on hosts without root.
+    #[serde(default)]
+    pub(crate) last_task_of_format_3: u64,
 }
 
 /// Tasks by state. The last two count from the cluster's start.
@@ -114,6 +117,7 @@ impl Ledger {
 
     /// Makes a restored backup the start of a new history, whose log indexes go on from its own.
     pub fn begin_epoch(&mut self, epoch: u64) {
+        self.open_gap();
         self.version.epoch = epoch;
         // The old cluster may have handed out ids after the backup, and hosts may still hold them.
         let first = epoch.saturating_mul(IDS_PER_EPOCH_MILLISECOND);

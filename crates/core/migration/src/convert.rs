@@ -22,6 +22,8 @@ pub fn ledger(pair: &mut Value) {
         ledger.set(name, added.remove(name));
     }
     ledger.set("spec_bytes", 0);
+    let last_task = ledger.field("last_task").clone();
+    ledger.set("last_task_of_format_3", last_task);
 
     count_strays(&mut ledger, &mut volume_notes);
     ledger.field("hosts").items().into_iter().for_each(host);

@@ -107,6 +107,7 @@ pub async fn bring_back(replica: Arc<Replica>) {
             if summary.epoch == epoch
                 && can_commit(&replica)
                 && replica.applied().awaits_list_of(relay.as_str())
+                && replica.applied().is_witness(relay.as_str(), summary.enrolled)
                 && summary.is_covered_by(&committed)
             {
                 let step = RecoveryStep::Listed(relay.to_string());

@@ -22,6 +22,8 @@ pub struct Summary {
     pub epoch: u64,
     /// The version and the fingerprint of each earlier register.
     earlier: Vec<(Version, String)>,
+    /// The epoch in which the relay enrolled. It has lost whatever it knew before.
+    pub enrolled: u64,
 }
 
 /// The latest summary of each relay, and how it travels with its signature.
@@ -62,9 +64,10 @@ impl Identity {
     pub(crate) fn sum_up_registers(&self) -> Result<()> {
         let registers = self.registers();
         let Some((latest, earlier)) = registers.split_last() else { return Ok(()) };
-        if self.peer().role == Role::Relay && self.generation().epoch < latest.version.epoch {
+        let enrolled = self.generation().epoch;
+        if self.peer().role == Role::Relay && enrolled < latest.version.epoch {
             let earlier = earlier.iter().map(|it| (it.version, it.fingerprint())).collect();
-            let summary = Summary { epoch: latest.version.epoch, earlier };
+            let summary = Summary { epoch: latest.version.epoch, earlier, enrolled };
             // The bytes are signed, so that a later release can add fields.
             let encoded = tailbound_codec::encode(&summary);
             let signature = self.sign(&(PURPOSE, &encoded))?;

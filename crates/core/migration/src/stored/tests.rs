@@ -200,6 +200,34 @@ fn a_move_that_format_3_did_not_finish_is_verified_and_its_source_is_kept() {
 }
 
 #[test]
+fn a_task_that_format_3_gave_secrets_on_a_host_without_root_stays_there() {
+    type History = (String, Vec<u8>, Vec<(Vec<u8>, u16)>);
+    let histories: Vec<History> = unpack(include_bytes!("../../tests/format-3-logs.gz"));
+    let with_a_task = histories.into_iter().find_map(|(_, start, entries)| {
+        let mut server = Stored::decode_earlier(3, &start).unwrap();
+        (server.ledger().version().index + 1..).zip(entries).find_map(|(index, (entry, _))| {
+            server.apply_earlier(index, &entry).unwrap();
+            let then = frozen(&server).ledger();
+            let task = then.hosts.iter().find_map(|host| host.tasks.values().next())?;
+            Some((then.clone(), task.clone()))
+        })
+    });
+    let (mut then, task) = with_a_task.unwrap();
+    let spec = Arc::make_mut(&mut Arc::make_mut(&mut then.jobs[&task.job]).current.spec);
+    Arc::make_mut(&mut spec.template).secrets.insert("KEY".into(), "key".into());
+    let hello = Arc::make_mut(&mut Arc::make_mut(&mut then.hosts[task.host.0 as usize]).hello);
+    hello.missing_controls.push(tailbound_wire::NO_USERS.into());
+
+    let now = leave_format_3(&then).unwrap();
+    let (job, host) = (now.job(tree(&task.job).read()).unwrap(), now.host(tree(&task.host).read()));
+    let mut task = tailbound_ledger::Task::clone(host.tasks.values().next().unwrap());
+    assert!(!now.is_misplaced(job, &task, host));
+    assert_eq!(now.missing_label(host, job.spec()), Some(tailbound_wire::SECRETS_WITHOUT_ROOT));
+    task.id.0 = then.last_task + 1;
+    assert!(now.is_misplaced(job, &task, host));
+}
+
+#[test]
 fn logs_of_format_3_reach_the_released_state_wherever_the_snapshot_ended() {
     type History = (String, Vec<u8>, Vec<(Vec<u8>, u16)>);
     let histories: Vec<History> = unpack(include_bytes!("../../tests/format-3-logs.gz"));

@@ -673,6 +673,7 @@ fn a_move_from_before_the_upgrade_is_verified_and_unused_leaves_its_source() {
     assert_eq!(volumes(&world), [(0, "h1".into(), Spare), (0, "h2".into(), Home)]);
     // It may be half a copy.
     has(&mut world, "h2", &[&id]);
+    refused(order(&mut world, move_to("h3")), "may be newer than the original");
     world.accept(DB);
     assert_eq!(given(&world, "h2").source, Some(Source::Reading));
     assert_eq!(sources(&world, "h1"), std::slice::from_ref(&id));
@@ -740,6 +741,34 @@ fn a_relay_that_enrolled_again_after_the_backup_is_still_awaited() {
     refused(resume(&mut world, false), "backup: r2.");
     access(&mut world, AccessChange::Recover(RecoveryStep::Listed("r2".into())));
     assert!(!world.ledger.is_suspended(&[1; 32]));
+}
+
+#[test]
+fn a_relay_that_enrolled_after_a_restore_is_no_witness_for_it_at_the_next() {
+    let restore = |world: &mut World, epoch| {
+        world.ledger.begin_epoch(epoch);
+        world.ledger.await_lists(true);
+        has(world, "h1", &[]);
+    };
+    for has_list in [false, true] {
+        let mut world = restored_with_relays(&["r1"], has_list);
+        access(&mut world, AccessChange::Enrol { node: "relay/new".into(), key: "new".into() });
+        for epoch in [2, 3] {
+            restore(&mut world, epoch);
+            assert!(world.ledger.is_witness("r1", 0) && !world.ledger.is_witness("r1", 1));
+            // It owes only what came after it, and that must not pass for the one list that is needed.
+            assert_eq!(world.ledger.is_witness("new", 1), has_list);
+        }
+        access(&mut world, AccessChange::Recover(RecoveryStep::ResumeTokens));
+        accepted(resume(&mut world, true));
+        restore(&mut world, 4);
+        assert!(world.ledger.is_witness("r1", 1));
+    }
+
+    let mut same_backup = World::new(1, 4.0);
+    access(&mut same_backup, AccessChange::Enrol { node: "relay/r1".into(), key: "key".into() });
+    restore(&mut same_backup, 2);
+    assert!(!same_backup.ledger.is_witness("r1", 1));
 }
 
 #[test]
