@@ -61,6 +61,9 @@ use crate::disk::Shortage;
 /// Leads every stored value. Fields are numbered, so adding one does not change it.
 const FORMAT: u8 = 2;
 const BLOCK_BYTES: usize = 4096;
+const ROOTS_PARENT: &str = "/var/lib/tailbound-tasks";
+/// The user's number follows.
+const USERS_PARENT: &str = "/var/tmp/tailbound-tasks-";
 
 /// What the keeper and a teardown need to know of the host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,15 +110,17 @@ impl Folder {
     /// This folder and those beside it that a host called `name` has set up, in any cluster.
     pub fn namesakes(&self, name: &HostName) -> Vec<(Setup, Self)> {
         let is_namesake = |entry: &fs::DirEntry| {
-            let file_name = entry.file_name();
-            let owner = file_name.to_str().and_then(|it| it.rsplit_once('-'));
-            owner.is_some_and(|(owner, _)| owner == name.as_str())
+            Self(entry.path()).is_named(name)
                 && entry.metadata().is_ok_and(|it| it.is_dir() && it.uid() == geteuid().as_raw())
         };
         let beside = fs::read_dir(self.0.with_file_name("")).into_iter().flatten().flatten();
         let folders =
             [self.clone()].into_iter().chain(beside.filter(is_namesake).map(|it| Self(it.path())));
         folders.filter_map(|it| Some((load(&it.setup()).ok()?, it))).collect()
+    }
+
+    pub fn is_named(&self, name: &HostName) -> bool {
+        self.key().rsplit_once('-').is_some_and(|(owner, _)| owner == name.as_str())
     }
 
     pub fn is_same_as(&self, other: &Self) -> bool {
@@ -307,9 +312,16 @@ impl Folder {
 
 fn default_parent() -> PathBuf {
     match geteuid().as_raw() {
-        0 => "/var/lib/tailbound-tasks".into(),
-        user => format!("/var/tmp/tailbound-tasks-{user}").into(),
+        0 => ROOTS_PARENT.into(),
+        user => format!("{USERS_PARENT}{user}").into(),
     }
+}
+
+/// The default parents of all this machine's users.
+pub fn default_parents() -> impl Iterator<Item = PathBuf> {
+    let beside = fs::read_dir(Path::new(USERS_PARENT).with_file_name("")).into_iter().flatten();
+    let paths = beside.flatten().map(|it| it.path());
+    paths.filter(|it| it.to_string_lossy().starts_with(USERS_PARENT)).chain([ROOTS_PARENT.into()])
 }
 
 fn make_folder(path: &Path, mode: u32) -> io::Result<()> {
@@ -408,10 +420,14 @@ impl Kept for Setup {
 }
 
 pub fn load<T: Kept>(path: &Path) -> io::Result<T> {
-    let bytes = fs::read(path)?;
+    decode_kept(&fs::read(path)?)
+}
+
+/// Decodes a file that this release or an earlier one wrote.
+pub fn decode_kept<T: Kept>(bytes: &[u8]) -> io::Result<T> {
     match bytes.first() {
-        Some(&FORMAT) => decode(&bytes),
-        _ => T::EARLIER.read(&bytes).map_err(io::Error::other),
+        Some(&FORMAT) => decode(bytes),
+        _ => T::EARLIER.read(bytes).map_err(io::Error::other),
     }
 }
 

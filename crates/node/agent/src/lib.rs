@@ -29,6 +29,7 @@ mod logs;
 mod metrics;
 mod options;
 mod ports;
+mod predecessor;
 mod probe;
 mod questions;
 mod record;

@@ -24,7 +24,7 @@ use crate::{
     load_test::LoadTester,
     logs,
     metrics::Metrics,
-    ports,
+    ports, predecessor,
     probe::Prober,
     questions,
     record::Record,
@@ -75,6 +75,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     check_labels(&options, &identity.labels())?;
     let cluster = identity.authority_pem().to_string();
     let folder = Folder::find(options.task_dir.as_deref(), &host, dir.path(), Some(&cluster))?;
+    predecessor::check_gone(&folder, &host, |it| it == cluster)?;
     let (_lock, earlier) = take_folder(&folder, &cluster)?;
     let shutdown = signal(SignalKind::user_defined1())?;
     let records = Record::load_all(&folder)?;
@@ -188,6 +189,7 @@ fn set_up(
 /// another is at work in its task folder.
 fn check_no_twin(options: &Options, name: &HostName, token: &JoinToken) -> anyhow::Result<()> {
     let own = Folder::locate(options.task_dir.as_deref(), name, &options.node.data_dir)?;
+    predecessor::check_gone(&own, name, |cluster| token.is_from(cluster))?;
     let mut twins = own.namesakes(name).into_iter().filter(|(it, _)| token.is_from(&it.cluster));
     twins.try_for_each(|(_, folder)| lock(&folder).map(drop))
 }

@@ -3,7 +3,7 @@
 use std::{
     fs,
     os::unix::process::CommandExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command},
 };
 
@@ -101,6 +101,17 @@ impl Guest {
     }
 
     fn start(cluster: &Cluster, folder: PathBuf, user: u32, token: &str) -> Self {
+        let tasks = folder.with_extension(format!("tasks-{user}"));
+        Self::start_in(cluster, &folder, Some(&tasks), user, token)
+    }
+
+    fn start_in(
+        cluster: &Cluster,
+        folder: &Path,
+        tasks: Option<&Path>,
+        user: u32,
+        token: &str,
+    ) -> Self {
         let relay = &cluster.node("relay-1").argv;
         let listen = &relay[relay.iter().position(|word| word == "--listen").unwrap() + 1];
         let [mut agent, teardown] = ["agent", "agent-teardown"].map(|verb| {
@@ -108,8 +119,8 @@ impl Guest {
             if is_root() {
                 command.uid(user).gid(user);
             }
-            command.args([verb, "--name", "guest", "--data-dir"]).arg(&folder);
-            command.arg("--task-dir").arg(folder.with_extension(format!("tasks-{user}")));
+            command.args([verb, "--name", "guest", "--data-dir"]).arg(folder);
+            command.args(tasks.into_iter().flat_map(|it| [Path::new("--task-dir"), it]));
             command
         });
         agent.args(["--relays", listen, "--join", cluster.node("server-1").api.as_ref().unwrap()]);
@@ -166,6 +177,37 @@ async fn a_host_whose_tasks_could_read_its_key_gets_secrets_only_if_its_join_tok
             .submit(&cluster, &name, "echo got $KEY", "tasks = 1\nsecrets = { KEY = 'key' }")
             .await;
         logs_with(&cluster, &name, "got [secret]").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_changes_its_user_only_once_the_old_users_tasks_have_ended() {
+    if !is_root() {
+        return;
+    }
+    for (before, after, data_dir) in [(NOBODY, 0, "old"), (NOBODY, 0, "new"), (0, NOBODY, "old")] {
+        let (cluster, scratch) = (common::start(small_config(0)).await, Scratch::new());
+        let token = async || {
+            let (name, labels) = (Some("guest".into()), Default::default());
+            let wanted = NewJoinToken { role: NodeRole::Agent, name, labels, ttl_seconds: None };
+            cluster.client().create_join_token(&wanted).await.unwrap().token
+        };
+        let start = async |data_dir, user| {
+            Guest::start_in(&cluster, &scratch.path(data_dir), None, user, &token().await)
+        };
+        let mut old = start("old", before).await;
+        scratch.submit(&cluster, "db", "exec sleep 600", "").await;
+        let pid = ready_task(&cluster, "db").await.pid.unwrap();
+        old.process.kill().and_then(|()| old.process.wait()).unwrap();
+        fs::remove_dir_all(scratch.path("old")).unwrap();
+
+        let mut refused = start(data_dir, after).await;
+        let exit = common::eventually("its refusal", async || refused.process.try_wait().unwrap());
+        assert!(!exit.await.success() && is_alive(pid));
+        drop((old, refused));
+        until_dead(pid).await;
+        let _new = start(data_dir, after).await;
+        task_where(&cluster, "db", |task| task.pid.is_some_and(|it| it != pid)).await;
     }
 }
 
