@@ -53,6 +53,8 @@ struct Tenant {
     cpu_seen: Duration,
     /// By its launches that have ended, if it is best-effort.
     spent: Spent,
+    /// Notes what it left in its volumes, whose disk may stall.
+    closing: Option<tokio::task::JoinHandle<()>>,
     /// Whether it was launched ahead, and has not begun. Nothing of it is measured meanwhile.
     is_held: bool,
 }
@@ -428,7 +430,10 @@ impl Residents {
         }
         if std::mem::take(&mut resident.watched) {
             self.guard.exited(task);
-            self.volumes.close(&resident.record.memo.assignment);
+            resident.closing = self.volumes.close(&resident.record.memo.assignment);
+        }
+        if resident.closing.as_ref().is_some_and(|work| !work.is_finished()) {
+            return None;
         }
         // This fails for a moment while the kernel lets go of a process, and is then tried again.
         resident.group.remove().ok()?;
@@ -487,6 +492,7 @@ impl Tenant {
             overflowing,
             cpu_seen: Duration::ZERO,
             spent: Spent::default(),
+            closing: None,
             is_held: false,
         }
     }

@@ -240,6 +240,9 @@ async fn the_removal_of_a_folder_that_is_a_mount_point_ends_once_it_is_empty() {
     fs::create_dir(&host.volume).and_then(|()| fs::write(host.volume.join("rows"), "row")).unwrap();
     run(host.cluster.command().args(["stop", "db", "--wait"]));
     run(host.cluster.command().args(["volume", "remove", "db"]));
+    let is_refused = async || host.cluster.log("host-1").contains("unmount or empty").then_some(());
+    eventually("the refusal", is_refused).await;
+    fs::remove_file(host.volume.join("rows")).and_then(|()| fs::remove_dir(&host.volume)).unwrap();
     eventually("the end of the removal", async || {
         let list = host.cluster.command().args(["volume", "list"]).output().unwrap();
         list.stdout.starts_with(b"No volumes").then_some(())
@@ -349,7 +352,20 @@ async fn a_replica_that_has_lost_its_task_folder_is_killed_before_it_starts_agai
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_volume_disk_that_stalls_at_a_replicas_end_holds_up_no_other_job() {
+    let host = Host::start().await;
+    // Opening it blocks, as on a frozen disk.
+    run(Command::new("mkfifo").arg(host.volume.with_file_name(".made/data.left")));
+    kill(host.task.pid.unwrap()).await;
+    host.scratch.submit(&host.cluster, "other", "exec sleep 999", "class = 'reserved'").await;
+    ready_task(&host.cluster, "other").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_keeper_whose_folder_is_deleted_kills_a_process_in_a_session_of_its_own() {
+    if !is_root() {
+        return;
+    }
     let mut host = Host::start().await;
     let script = "setsid sh -c \"echo > $S/left; exec sleep 999\" & echo $! > $S/pid; wait";
     host.scratch.submit(&host.cluster, "init", script, "volumes = ['data']").await;

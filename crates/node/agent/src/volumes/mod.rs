@@ -14,7 +14,6 @@
 mod contents;
 mod disks;
 mod epoch;
-mod own_disk;
 mod place;
 mod replica;
 mod sources;
@@ -264,12 +263,10 @@ impl Volumes {
     }
 
     /// Notes what a task has left in its volumes, once its last process has ended.
-    pub fn close(&self, task: &TaskAssignment) {
-        if let Some(volume) = &task.volume
-            && let Ok(parent) = self.place.claim()
-        {
-            Replica(parent.join(volume.id.to_string())).note_left(&task.template.volumes);
-        }
+    pub fn close(&self, task: &TaskAssignment) -> Option<JoinHandle<()>> {
+        let (id, names) = (&task.volume.as_ref()?.id, task.template.volumes.clone());
+        let replica = Replica(self.place.claim().ok()?.join(id.to_string()));
+        Some(tokio::task::spawn_blocking(move || replica.note_left(&names)))
     }
 
     /// Whether the host has not heard of this assignment's epoch since the agent started.
@@ -394,12 +391,20 @@ fn mark_of(folder: &Path) -> String {
     fs::read_to_string(folder.join(CLUSTER)).unwrap_or_default()
 }
 
+/// What is mounted there may be another replica's disk, or a share that is in use elsewhere.
+fn delete_unless_mounted(folder: &Path) -> std::io::Result<()> {
+    if tree::is_mount_point(folder)? {
+        return Err(std::io::Error::other("something is mounted there; unmount or empty that"));
+    }
+    tree::remove(folder)
+}
+
 fn delete(folders: &[PathBuf]) {
     for folder in folders.iter().filter(|folder| folder.symlink_metadata().is_ok()) {
-        match own_disk::check(folder).and_then(|()| tree::remove(folder)) {
+        match delete_unless_mounted(folder) {
             Ok(()) => tracing::info!("deleted the volumes in {}", folder.display()),
             Err(_) if Replica(folder.clone()).is_bare() => {
-                tracing::info!("emptied {}, which cannot itself be deleted", folder.display());
+                tracing::info!("{} is empty, and cannot itself be deleted", folder.display());
             }
             Err(error) => tracing::warn!("cannot delete {}: {error}", folder.display()),
         }

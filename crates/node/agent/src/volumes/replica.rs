@@ -258,7 +258,8 @@ impl Replica {
     pub fn note_idle(&self, named: &[String], user: Option<u32>) {
         let mut idle = self.volumes().unwrap_or_default();
         idle.retain(|name| {
-            !(named.contains(name) || self.is_as_noted(name) || self.was_emptied(name))
+            self.noted(name).is_some()
+                && !(named.contains(name) || self.is_as_noted(name) || self.was_emptied(name))
                 && matches!(self.find_loss(true, std::slice::from_ref(name), user), Ok(None))
         });
         self.note(&idle, false);
@@ -418,7 +419,10 @@ mod tests {
         let moved = copy(&first.0, &scratch.path().join("moved"));
         moved.note(&names[..1], false);
         moved.checksums_as_source(&cancel).unwrap_err();
+        let leftover = moved.0.join("data-old");
+        fs::create_dir(&leftover).unwrap();
         moved.note_idle(&names[..1], None);
+        fs::remove_dir(leftover).unwrap();
         assert_eq!(moved.checksums_as_source(&cancel).unwrap().len(), 2);
 
         fs::rename(moved.0.join("cache"), scratch.path().join("away")).unwrap();
