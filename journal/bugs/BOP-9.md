@@ -8,7 +8,7 @@ A second restore gave it the other folder, which has the higher number, and `vol
 **Cause.** Numbers order the folders of one history. Nothing recorded that the replica had gone on under a lower number in a later history.
 
 **Fix.** A host notes the epoch in a folder's `.epoch` when a task starts there, or is let go on after a restore, and reports it. A higher number does not replace a folder of a later epoch.
-`volume resume` is refused while a spare has a later epoch than the folder that its replica would start on.
+`volume resume` is refused while a spare has a later epoch than the folder that its replica would start on. [RVO-2](RVO-2.md) and [RVO-3](RVO-3.md) complete this.
 
 **What failed.** A record in the ledger alone is not enough, since the second restore may use the first backup again.
 Letting a confirmed home of a later epoch pass beside a higher spare was tried and undone: a process that had survived behind a partition would have hidden the moved data.

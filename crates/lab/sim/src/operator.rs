@@ -157,7 +157,7 @@ impl World {
         let choice = move_to(replica, machine, Some(volume.id.serial), true);
         let is_home = volume.role() == VolumeRole::Home;
         // A stop is all that can be done early, and even that is no choice of a copy.
-        match self.io.oracle.ledger.doubt_of_search()?.contains("may be newer") {
+        match self.io.oracle.ledger.doubt_of_search()?.starts_with("these spares may be newer") {
             false => None,
             true if !self.is_quiet() => Some(Request::Stop { job: job() }),
             true if is_home && self.are_homes_latest() => {

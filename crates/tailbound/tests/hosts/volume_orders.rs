@@ -111,7 +111,8 @@ async fn a_stale_copy_is_refused_though_it_has_the_originals_inodes() {
 
     // The source has been read by now.
     fs::remove_file(format!("{first}/data/starts")).unwrap();
-    fs::remove_dir_all(&copy).unwrap();
+    // To delete it file by file could make it match for a moment.
+    fs::rename(&copy, Path::new(&parent).join("away")).unwrap();
     fs::rename(&first, &copy).unwrap();
     until_refused(&cluster, "data has 1 files of 0 bytes here").await;
 }
@@ -342,7 +343,8 @@ async fn after_a_restore_that_no_list_has_survived_tokens_and_volumes_wait_for_a
     let names_it = async || {
         let refused = as_admin(&cluster, "volume resume");
         assert!(!refused.status.success());
-        String::from_utf8_lossy(&refused.stderr).contains("backup: relay-1").then_some(())
+        let said = String::from_utf8_lossy(&refused.stderr);
+        (said.contains("backup: relay-1") && !said.contains("these hosts")).then_some(())
     };
     eventually("the host's report", names_it).await;
     let (code, said) = tailbound(&cluster, "hosts");

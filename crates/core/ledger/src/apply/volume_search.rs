@@ -42,11 +42,19 @@ impl Ledger {
         if !held.cluster.is_empty() {
             self.volumes.marks.insert(held.cluster.clone());
         }
+        let mut news = Vec::new();
         for volume in self.volumes.on(host).cloned().collect::<Vec<_>>() {
+            let used_in = last_use(held, &volume.id);
+            if volume.used_in < used_in && used_in < held.epoch {
+                news.push(volume.id.clone());
+            }
             self.check_off(volume, held);
         }
         for id in held.volumes.iter().rev() {
-            self.take_in((host, id), held, is_first || self.awaits_resume());
+            let is_news = self.take_in((host, id), held) || news.contains(id);
+            if is_news && (is_first || self.awaits_resume()) {
+                self.take_if_latest((host, id), held);
+            }
         }
         if is_first && self.awaits_resume() {
             held.running.iter().for_each(|id| self.take_as_live(host, id));
@@ -67,28 +75,37 @@ impl Ledger {
         }
     }
 
-    /// Lists a folder that the books lack. It is a spare, unless a restore `may_have_lost` it.
-    fn take_in(&mut self, (host, id): (HostId, &VolumeId), held: &Holdings, may_have_lost: bool) {
-        let copies = || self.volumes.of(&id.job, Some(id.replica));
+    /// Lists a folder that the books lack as a spare, and returns whether it did.
+    fn take_in(&mut self, (host, id): (HostId, &VolumeId), held: &Holdings) -> bool {
         let is_listed = |it: &Volume| it.host == host && it.folders().any(|it| it == *id);
-        if copies().any(is_listed) || self.volumes.len() >= MAX_VOLUMES {
-            return;
+        if self.volumes.of(&id.job, Some(id.replica)).any(is_listed)
+            || self.volumes.len() >= MAX_VOLUMES
+        {
+            return false;
         }
-        let mark = held.foreign.iter().find(|(foreign, _)| foreign == id).map(|(_, mark)| mark);
-        let is_own = mark.is_none_or(|mark| self.volumes.marks.contains(mark));
         let used_in = last_use(held, id);
-        let gives_way = |other: &Volume| match other.role() {
-            VolumeRole::Spare if other.was_found() => true,
-            VolumeRole::Home if !other.is_unconfirmed() => false,
-            _ => other.id < *id && other.used_in <= used_in,
-        };
-        let is_latest = may_have_lost && is_own && copies().all(gives_way);
         let (id, names, on_disk) = (id.clone(), Vec::new(), OnDisk::Made);
         let volume = Volume { id, host, names, on_disk, state: CopyState::Spare, used_in };
         self.record_volume(&volume, "were found");
-        self.volumes.put(volume.clone());
-        if is_latest {
-            self.make_home(&volume, CopyState::Unconfirmed(None));
+        self.volumes.put(volume);
+        true
+    }
+
+    /// A restore has lost this spare, or its last use. It becomes the home if no folder is later.
+    fn take_if_latest(&mut self, (host, id): (HostId, &VolumeId), held: &Holdings) {
+        let spare = self.volumes.get(id, host).filter(|it| it.state == CopyState::Spare);
+        let Some(spare) = spare.cloned() else { return };
+        let mark = held.foreign.iter().find(|(foreign, _)| foreign == id).map(|(_, mark)| mark);
+        let is_own = mark.is_none_or(|mark| self.volumes.marks.contains(mark));
+        let gives_way = |other: &Volume| match other.role() {
+            VolumeRole::Spare if other.was_found() || *other == spare => true,
+            VolumeRole::Home if !other.is_unconfirmed() => false,
+            _ if other.id < *id => other.used_in <= spare.used_in,
+            // A copy has its original's note, and one that cannot be read is given as this epoch.
+            _ => other.id != *id && other.used_in < spare.used_in && spare.used_in < held.epoch,
+        };
+        if is_own && self.volumes.of(&id.job, Some(id.replica)).all(gives_way) {
+            self.make_home(&spare, CopyState::Unconfirmed(None));
         }
     }
 
@@ -126,46 +143,56 @@ impl Ledger {
         Ok(())
     }
 
-    /// Why some replica's latest data may not have been found yet.
+    /// Every reason why some replica's latest data may not have been found yet, since `--force`
+    /// overrides them all. Copies come last: a choice among them is sound only once all are known.
     pub fn doubt_of_search(&self) -> Option<String> {
         const CURE: &str = "Bring them back; or make sure that they are off and hold no newer data, and add --force";
-        let Search::Open { has_order, listed: late } = &self.recovery.search else { return None };
+        let Search::Open { listed: late, .. } = &self.recovery.search else { return None };
+        let mut doubts = Vec::new();
         let silent = self.hosts_after("").filter(|host| !self.has_reported_volumes(host.id));
         if let Some(hosts) = listed(silent.map(|host| host.name().to_string())) {
-            return Some(format!(
+            doubts.push(format!(
                 "these hosts have not reported their volumes since the restore: {hosts}. {CURE}"
             ));
         }
         let late = late.iter().filter(|(host, then)| self.is_missing(host, **then));
         if let Some(hosts) = listed(late.map(|(host, _)| host.to_string())) {
-            return Some(format!(
+            doubts.push(format!(
                 "these hosts joined after the backup, have volumes, and are not back: {hosts}. {CURE}"
             ));
         }
-        // Serials do not tell if the home was only copied and never used.
-        let may_be_newer =
-            |spare: &&Volume| match self.volumes.home(&spare.id.job, spare.id.replica) {
-                _ if spare.role() != VolumeRole::Spare => false,
-                None => spare.was_found(),
-                Some(home) if home.is_unconfirmed() => {
-                    !has_order || home.folder() <= spare.folder() || home.used_in < spare.used_in
-                }
-                Some(home) => spare.was_found() && home.id < spare.id,
-            };
-        let copies = self.volumes_from(None).filter(may_be_newer);
+        if let Some(lists) = self.missing_lists() {
+            doubts.push(format!(
+                "{lists}. So a host that got volumes since then would not be missed; make sure that \
+                 `tailbound hosts` shows every host, and add --force"
+            ));
+        }
+        let copies = self
+            .volumes_from(None)
+            .filter(|it| self.may_be_newer(it, self.volumes.home(&it.id.job, it.id.replica)));
         if let Some(copies) =
             listed(copies.map(|it| format!("{} on {}", it.id, self.host(it.host).name())))
         {
-            return Some(format!(
+            doubts.push(format!(
                 "these spares may be newer than what their replicas would start on: {copies}. Choose one \
                  with `tailbound volume move JOB --replica N --to HOST --copy NUMBER`, or add --force"
             ));
         }
-        Some(format!(
-            "{}. So a host that got volumes since then would not be missed; make sure that `tailbound \
-             hosts` shows every host, and add --force",
-            self.missing_lists()?
-        ))
+        (!doubts.is_empty()).then(|| doubts.join(". Also, "))
+    }
+
+    /// Whether the search has to ask the operator about `spare`, if its replica has this `home`.
+    pub(super) fn may_be_newer(&self, spare: &Volume, home: Option<&Volume>) -> bool {
+        let Search::Open { has_order, .. } = &self.recovery.search else { return false };
+        match home {
+            _ if spare.role() != VolumeRole::Spare => false,
+            None => spare.was_found(),
+            // Serials do not tell if the home was only copied and never used.
+            Some(home) if home.is_unconfirmed() => {
+                !has_order || home.folder() <= spare.folder() || home.used_in < spare.used_in
+            }
+            Some(home) => spare.was_found() && home.id < spare.id,
+        }
     }
 }
 

@@ -609,25 +609,88 @@ fn after_a_restore_a_replica_follows_a_move_that_the_backup_lacks() {
     assert_eq!((id, held, world.ready("db")), (third, false, vec!["h3".into()]));
 }
 
+fn has_used(world: &mut World, host: &str, id: VolumeId, epoch: u64) {
+    let used_in = vec![(id.clone(), epoch)];
+    report(world, host, |world| Holdings { used_in, ..holding(world, &[id]) });
+}
+
+/// A stopped replica on h1, in a backup that has been restored for the second time.
+fn restored_twice() -> (World, VolumeId) {
+    let (mut world, first) = on_h1();
+    stop(&mut world);
+    world.run(2);
+    world.ledger.begin_epoch(2);
+    (world, first)
+}
+
+/// The same, once h1 has said that the replica went on there, and h2 that it has a higher copy.
+fn beside_a_higher_copy(hosts: [&str; 2]) -> (World, VolumeId) {
+    let (mut world, first) = restored_twice();
+    for host in hosts {
+        let (id, epoch) = if host == "h1" { (first.clone(), 1) } else { (later(&first), 0) };
+        has_used(&mut world, host, id, epoch);
+    }
+    (world, first)
+}
+
 #[test]
 fn after_a_restore_the_operator_chooses_between_the_highest_copy_and_the_last_used() {
     for hosts in [["h1", "h2"], ["h2", "h1"]] {
-        let (mut world, first) = on_h1();
-        stop(&mut world);
-        world.run(2);
-        world.ledger.begin_epoch(2);
+        let (mut world, first) = beside_a_higher_copy(hosts);
         has(&mut world, "h3", &[]);
-        for host in hosts {
-            let (id, epoch) = if host == "h1" { (first.clone(), 1) } else { (later(&first), 0) };
-            let used_in = vec![(id.clone(), epoch)];
-            report(&mut world, host, |world| Holdings { used_in, ..holding(world, &[id]) });
-        }
         refused(resume(&mut world, false), "may be newer");
         accepted(order(&mut world, move_copy("h1", &first)));
-        // To keep the current folder over a higher one takes `--force`.
-        accepted(resume(&mut world, hosts[0] == "h1"));
+        accepted(resume(&mut world, false));
         assert!(volumes(&world).contains(&(0, "h1".into(), Home)));
         refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+    }
+}
+
+#[test]
+fn a_silent_host_hides_neither_the_last_used_copy_nor_its_rival() {
+    for hosts in [["h2", "h1"], ["h1", "h2"]] {
+        let (mut world, first) = beside_a_higher_copy(hosts);
+        assert_eq!(home(&world), first);
+        refused(resume(&mut world, false), "since the restore: h3.");
+        refused(resume(&mut world, false), &format!("{} on h2", later(&first)));
+        accepted(resume(&mut world, true));
+        assert_eq!(home(&world), first);
+    }
+}
+
+#[test]
+fn a_later_use_counts_unless_it_is_noted_in_a_copy_of_the_home_or_cannot_be_read() {
+    // A host gives the present epoch for a note that it cannot read.
+    for (below, epoch, host) in [(1, 1, "h2"), (0, 1, "h1"), (1, 2, "h1")] {
+        let (mut world, first) = restored_twice();
+        has_used(&mut world, "h2", VolumeId { serial: first.serial - below, ..first }, epoch);
+        assert!(volumes(&world).contains(&(0, host.into(), Home)), "{below} {epoch}");
+        refused(resume(&mut world, false), "may be newer");
+    }
+}
+
+#[test]
+fn unused_leaves_a_source_that_was_read_again_while_a_task_had_its_earlier_checksum() {
+    for has_task in [false, true] {
+        let (mut world, first) = on_h1();
+        let read = |world: &mut World| {
+            let asked = read_orders(world, "h1").remove(0);
+            reads(world, "h1", &asked, Source::Read(Checksums::new()));
+        };
+        stop_and_move(&mut world, "h2");
+        read(&mut world);
+        if has_task {
+            world.accept(DB);
+        }
+        accepted(order(&mut world, move_to("h2")));
+        read(&mut world);
+        if !has_task {
+            world.accept(DB);
+        }
+        world.run(5);
+        assert_eq!(given(&world, "h2").source, None);
+        order(&mut world, REMOVE_UNUSED);
+        assert_eq!(removals(&world, "h1"), Vec::from_iter((!has_task).then_some(first)));
     }
 }
 

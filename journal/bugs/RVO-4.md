@@ -1,0 +1,10 @@
+# RVO-4: a restore within 10 seconds of a host's question does not cancel a removal
+
+**Open. Found by** a model tester, in a review of the fix of [BOP-21](BOP-21.md).
+
+**How it showed.** A host asked whether a removal still stood, and was paused. The servers said yes, and were then restored from an earlier backup.
+The host woke less than 10 seconds after asking, and deleted the folder, which was listed as `kept`.
+
+**Cause.** The answer is good for 10 seconds, and a restored server does not wait for that time to pass.
+
+**State.** No fix was tried, and there is no expected failure. [The manual](../../docs/volumes.md#looking-and-removing) states the limit.
