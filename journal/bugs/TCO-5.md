@@ -1,0 +1,16 @@
+# TCO-5: one server's wrong clock is believed after its restart
+
+**Found by** a model tester, at c6735949.
+
+**How it showed.** One server of three had a clock that was an hour off.
+
+- Ahead, it led while the relay was away. One core that was held for 20 s was charged as 3,619 s, for good.
+- Ahead, after all servers restarted with the relay up, it ran a job at once that was due in 30 minutes. This race showed in 6 of 8 clusters.
+- Behind, it let an expired admin token download a backup for as long as it heard no relay. With the relay up, that lasted 0.05 to 0.7 s.
+
+**Cause.** `Replica::wall` stamps entries with `hub.now()`, which is the server's own clock until beacons arrive. `note_leaderless` adds any forward gap of up to a day to the usage, and never takes it back.
+`start_due_run` waits for any host's digest, and not for `FleetClock::agreed`. That a digest comes before the beacons is inferred.
+
+**Open.** No fix has been tried yet.
+
+**Test.** `tco-5-one-wrong-clock-inflates-usage.py`, `tco-5b-one-wrong-clock-runs-a-schedule-early.py` and `tco-5c-one-wrong-clock-revives-a-token.py` in `tests/known-bugs/moves` are expected to fail.
