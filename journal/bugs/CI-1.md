@@ -15,6 +15,14 @@ With only 200 client ports, the unchanged `watching` test failed 9 of 10 runs be
 After it, that test passed 30 of 30 runs.
 
 **Cost.** One more branch for each packet, and 16 bytes for each connection.
+`cargo bench -p tailbound --bench requests` shows no rise in the agent's CPU at 100,000 requests a second. The two commits ran in turn, in an otherwise idle sandbox with 32 AMD EPYC cores.
+
+| The agent's cores | Warm-up | Run 1 | Run 2 | Run 3 | Median of the three |
+|---|--:|--:|--:|--:|--:|
+| Before, at c6735949 | 0.244 | 0.230 | 0.239 | 0.234 | 0.234 |
+| After, at 20266f3b | 0.224 | 0.236 | 0.214 | 0.209 | 0.214 |
+
+Every run counted all 1,000,192 requests. The ranges overlap, and other fixes lie between these commits, so the lower median is not shown to be this fix's gain.
 
 **A wrong guess.** A new test took a reset two bytes behind a stream's end for a stale one. A true reset can be there too, when it answers an earlier packet.
 
