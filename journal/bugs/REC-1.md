@@ -43,3 +43,9 @@ a clock that was a year ahead, that lasts a year. A repeated minute cannot be sp
 
 **What is left.** Requests that a server has only from a copy, or for an hour that it once fetched from a peer, are never added. It keeps the
 fuller time and fetches the sum from a peer. If every server is in that position for one minute, its poorer time is lost.
+
+**On real processes,** a model tester found three faults in repeated minutes.
+
+- A second in which a relay was away counted as unreachable, though every request was served. The fix had caused that. It is mended, and `a_repeated_second_in_which_requests_were_served_is_not_unreachable` tests it.
+- If every server's disk is emptied in turn meanwhile, the earlier time's requests are lost, since a copy holds only what is in memory. This is open, and has no test.
+- Stored minutes are not shown if nothing is recorded while their dates repeat. This is open too, and has no test.

@@ -15,3 +15,6 @@ starts, before any status. The ledger counts only what is more than it has heard
 **Cost.** One small write, without a sync, for each best-effort launch. If the disk is full, the sum stays in memory alone, and the agent warns.
 
 **Rejected.** A list of unconfirmed launches grows without bound in a crash loop.
+
+**A bug that the fix caused.** The sum was stored only when a launch ended. After a reboot it fell, and the replica was not charged until it had used that much again. A model tester found this.
+Each reading is now stored before it is reported, which is one small write a minute for each best-effort task. Only the tester's script covers the reboot.

@@ -257,12 +257,13 @@ impl Residents {
         }
     }
 
-    /// The CPU time of all of a best-effort task's launches, if it has used any.
-    pub fn cpu_time(&self, task: TaskId) -> Option<Duration> {
-        let Tenant { record, group, watched, spent, .. } =
-            self.residents.get(&task).filter(|it| !it.group.key().committed)?;
-        let running = watched.then(|| group.cpu_time().ok()).flatten().unwrap_or_default();
-        Some(spent.with(record.memo.attempt, running).total()).filter(|it| !it.is_zero())
+    /// The CPU time of all of a best-effort task's launches, if it has used any. It is stored first,
+    /// so that it does not fall if the launch's counter is lost.
+    pub fn cpu_time(&mut self, task: TaskId) -> Option<Duration> {
+        let resident = self.residents.get_mut(&task)?;
+        let running = resident.watched.then(|| resident.group.cpu_time().ok()).flatten();
+        resident.spend(running, &self.folder);
+        Some(resident.spent.total()).filter(|it| !it.is_zero())
     }
 
     /// The slow work that [`Self::prepare`] needs the result of, if the task's volumes exist.
@@ -422,12 +423,7 @@ impl Residents {
         let out_of_memory = resident.group.oom_kills() > 0;
         let cpu = resident.group.cpu_time().ok().map(|cpu| cpu.max(resident.cpu_seen));
         let cpu = cpu.filter(|_| !resident.is_held);
-        if let Some(cpu) = cpu.filter(|cpu| !cpu.is_zero() && !resident.group.key().committed) {
-            resident.spent = resident.spent.with(resident.record.memo.attempt, cpu);
-            if let Err(error) = resident.spent.store(&self.folder.spent(task)) {
-                tracing::warn!(%task, %error, "cannot store a task's CPU time");
-            }
-        }
+        resident.spend(cpu, &self.folder);
         if std::mem::take(&mut resident.watched) {
             self.guard.exited(task);
             resident.closing = self.volumes.close(&resident.record.memo.assignment);
@@ -478,6 +474,17 @@ impl Residents {
 }
 
 impl Tenant {
+    /// Takes a reading of its launch's CPU time, if it is best-effort.
+    fn spend(&mut self, used: Option<Duration>, folder: &Folder) {
+        let key = self.group.key();
+        if let Some(used) = used.filter(|used| !used.is_zero() && !key.committed) {
+            self.spent = self.spent.with(self.record.memo.attempt, used);
+            if let Err(error) = self.spent.store(&folder.spent(key.task)) {
+                tracing::warn!(task = %key.task, %error, "cannot store a task's CPU time");
+            }
+        }
+    }
+
     fn new(record: Record, group: TaskGroup, claims: Vec<Claim>) -> Self {
         let (watched, overrun, weight, weight_failing, aftermath, overflowing) = Default::default();
         Self {

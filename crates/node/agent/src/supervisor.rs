@@ -215,9 +215,9 @@ impl Supervisor {
         self.disk.relieve(&mut self.parts.residents, &self.cache);
     }
 
-    fn report_cpu_times(&self) {
-        let Parts { residents, uplink, .. } = &self.parts;
-        for (task, _) in residents.memos() {
+    fn report_cpu_times(&mut self) {
+        let Parts { residents, uplink, .. } = &mut self.parts;
+        for task in Vec::from_iter(residents.memos().map(|(task, _)| task)) {
             residents.cpu_time(task).into_iter().for_each(|used| uplink.cpu_time(task, used));
         }
     }

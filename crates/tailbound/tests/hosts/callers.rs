@@ -102,8 +102,8 @@ async fn a_service_that_its_callers_cannot_reach_is_not_called_good() {
     let work = work_folder(&replica);
     let (url, from) = call_web(&cluster).await;
     // Or the requests could take turns on the connection that is open already.
-    set_delay(([127, 0, 0, 1], replica.ports["main"]).into(), Duration::from_millis(200), None)
-        .unwrap();
+    let address = replica.address.as_ref().unwrap().parse().unwrap();
+    set_delay(address, Duration::from_millis(200), None).unwrap();
     // No router can open a connection to a host whose own router does not answer.
     let folder = work.ancestors().nth(2).unwrap().to_str().unwrap();
     let router = Pid::from_raw(processes(folder, "agent-router-worker")[0] as i32).unwrap();

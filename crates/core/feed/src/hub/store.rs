@@ -130,7 +130,10 @@ impl Unwritten {
             Arc::make_mut(slice).add(job, more);
         }
         if self.again.len() < MAX_LATE {
-            self.again.entry((minute, job)).or_default().merge(more);
+            let again = self.again.entry((minute, job)).or_default();
+            again.merge(more);
+            // Only a rollup of the seconds can tell whether the job was answering after all.
+            again.unreachable = 0;
         }
     }
 }

@@ -57,6 +57,19 @@ fn a_clock_that_stays_behind_until_it_repeats_recorded_minutes_erases_none() {
     assert_eq!(requests(&rig), 2100 * 200);
 }
 
+#[test]
+fn a_repeated_second_in_which_requests_were_served_is_not_unreachable() {
+    let mut rig = Rig::new(1, u64::MAX);
+    rig.history.limit_memory(0);
+    rig.run(600);
+    rig.now -= 1200;
+    rig.run(700);
+    rig.history.handle_unreached(rig.now, [JobId(1)].into_iter());
+    rig.run(800);
+    rig.write();
+    assert!(rig.windows(1, EPOCH..rig.now, 60).iter().all(|it| it.unreachable_seconds == 0));
+}
+
 /// All that are dated before the present.
 fn requests(rig: &Rig) -> u64 {
     rig.windows(1, EPOCH - DAY..rig.now, 60).iter().map(|it| it.sketch.count()).sum()
