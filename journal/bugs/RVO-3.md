@@ -6,8 +6,8 @@
 
 **Cause.** A choice is recorded by giving the folder the highest number, but an order that named the home only confirmed it.
 
-**Fix.** If a spare would still seem newer, `--copy` gives the home a new number, as it does to a spare.
+**A fix that was undone.** `--copy` gave the home a new number, as it does to a spare. A second model tester showed three worse bugs in that. The new number hid a silent host's newer folder,
+it waived the check for an emptied volume, and a home that was a mount point could not be renamed.
 
-**Test.** `after_a_restore_the_operator_chooses_between_the_highest_copy_and_the_last_used` in the planner's `volume_orders.rs`. It used to pass `--force` in this case.
-
-**Cost and limits.** That choice needs the job to be stopped, like any other. A home that is still arriving keeps its number, so that its move is still verified, and may need `--force`.
+**Open.** The refusal now says that `--force` keeps the current folders, as the manual does. `after_a_restore_the_operator_chooses_between_the_highest_copy_and_the_last_used` shows it.
+Choosing a spare while a host is still silent can hide that host's newer folder in the same way. The refusal says to wait, and nothing enforces it.

@@ -19,7 +19,7 @@
 //! private/keeper.{sock,lock,log}
 //! private/lease.sock           where the keeper hears that the guard is at work
 //! private/tasks/TASK/record    written by the agent
-//! private/tasks/TASK/spent     the CPU time of a best-effort task's ended launches
+//! private/tasks/TASK/spent     the CPU time of a best-effort task's launches
 //! private/tasks/TASK/run       written by the keeper
 //! private/tasks/TASK/exit      filled in if the task outlived its keeper, or ended on a full disk
 //! private/tasks/TASK/overran   left by the keeper or its reaper if the task outlived its `timeout`
@@ -493,5 +493,21 @@ pub fn try_lock(path: &Path) -> io::Result<Option<File>> {
         Ok(()) => Ok(Some(file)),
         Err(fs::TryLockError::WouldBlock) => Ok(None),
         Err(fs::TryLockError::Error(error)) => Err(error),
+    }
+}
+
+/// Whether another process has the lock at `path`.
+pub fn is_locked(path: &Path) -> io::Result<bool> {
+    // Closing would not free it while a child that another thread is starting has the descriptor.
+    try_lock(path)?.map_or(Ok(true), |lock| lock.unlock().map(|()| false))
+}
+
+#[test]
+fn a_look_at_a_lock_leaves_it_free_though_another_thread_starts_a_process() {
+    let lock = tempfile::NamedTempFile::new().unwrap();
+    let start = || assert!(std::process::Command::new("true").status().unwrap().success());
+    let starter = std::thread::spawn(move || (0..300).for_each(|_| start()));
+    while !starter.is_finished() {
+        assert!(!is_locked(lock.path()).unwrap());
     }
 }

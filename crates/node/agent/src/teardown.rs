@@ -93,7 +93,7 @@ pub fn is_at_work(folder: &Folder) -> anyhow::Result<bool> {
     if !folder.private().try_exists()? {
         return Ok(false);
     }
-    if folder::try_lock(&folder.agent_lock())?.is_none() {
+    if folder::is_locked(&folder.agent_lock())? {
         return Ok(true);
     }
     let tasks = folder::try_numbered(&folder.tasks())?;

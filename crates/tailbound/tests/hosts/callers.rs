@@ -98,12 +98,10 @@ async fn a_hedged_request_counts_once_for_its_callers_and_once_at_the_hosts() {
 async fn a_service_that_its_callers_cannot_reach_is_not_called_good() {
     let cluster = common::start(common::small_config(2)).await;
     common::submit(&cluster, &web("require = { host = 'host-2' }")).await;
-    let replica = common::ready_tasks(&cluster, "web", 1).await.remove(0);
-    let work = work_folder(&replica);
+    let work = work_folder(&common::ready_tasks(&cluster, "web", 1).await[0]);
     let (url, from) = call_web(&cluster).await;
-    // Or the requests could take turns on the connection that is open already.
-    let address = replica.address.as_ref().unwrap().parse().unwrap();
-    set_delay(address, Duration::from_millis(200), None).unwrap();
+    // A POST takes no connection that has been idle for this long, so each needs a new one.
+    tokio::time::sleep(Duration::from_secs(3)).await;
     // No router can open a connection to a host whose own router does not answer.
     let folder = work.ancestors().nth(2).unwrap().to_str().unwrap();
     let router = Pid::from_raw(processes(folder, "agent-router-worker")[0] as i32).unwrap();
@@ -113,7 +111,7 @@ async fn a_service_that_its_callers_cannot_reach_is_not_called_good() {
     let statuses = futures::future::join_all((0..20).map(one)).await;
     kill_process(router, Signal::CONT).unwrap();
     let refused = statuses.iter().filter(|status| **status == 503).count() as u64;
-    assert!(refused > 1, "{statuses:?}");
+    assert_eq!(refused, 20, "{statuses:?}");
     let to = second() + 1;
 
     eventually("the callers' word", async || {

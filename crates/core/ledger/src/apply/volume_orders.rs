@@ -183,11 +183,8 @@ impl Ledger {
     ) -> Result<(), Refusal> {
         let host = self.host_named(to.as_str()).ok_or_else(|| Refusal::UnknownHost(to.clone()))?.id;
         let home = self.volumes.home(job, replica).cloned();
-        let is_meant = |home: &&Volume| {
-            serial.is_none_or(|it| {
-                home.folders().any(|id| id.serial == it) && !self.needs_new_serial(home)
-            })
-        };
+        let is_meant =
+            |home: &&Volume| serial.is_none_or(|it| home.folders().any(|id| id.serial == it));
         if let Some(home) = home.as_ref().filter(|home| home.host == host).filter(is_meant) {
             if !unverified {
                 self.check_comparable(home)?;
@@ -241,16 +238,6 @@ impl Ledger {
         );
         self.update(moved);
         Ok(())
-    }
-
-    /// Whether a spare would still seem newer than this home once it was confirmed. To choose it is
-    /// then a move like that to any spare. One that is arriving keeps the check of its own move.
-    fn needs_new_serial(&self, home: &Volume) -> bool {
-        let (home, mut all) =
-            (home.confirmed(), self.volumes.of(&home.id.job, Some(home.id.replica)));
-        home.on_disk == OnDisk::Made
-            && !home.is_arriving()
-            && all.any(|it| self.may_be_newer(it, Some(&home)))
     }
 
     /// An order to move a replica to where it is confirms that place. If the copy there is still

@@ -174,15 +174,16 @@ impl Ledger {
             listed(copies.map(|it| format!("{} on {}", it.id, self.host(it.host).name())))
         {
             doubts.push(format!(
-                "these spares may be newer than what their replicas would start on: {copies}. Choose one \
-                 with `tailbound volume move JOB --replica N --to HOST --copy NUMBER`, or add --force"
+                "these spares may be newer than what their replicas would start on: {copies}. Once every \
+                 host has reported, choose one with `tailbound volume move JOB --replica N --to HOST \
+                 --copy NUMBER`, or add --force to keep the current folders"
             ));
         }
         (!doubts.is_empty()).then(|| doubts.join(". Also, "))
     }
 
     /// Whether the search has to ask the operator about `spare`, if its replica has this `home`.
-    pub(super) fn may_be_newer(&self, spare: &Volume, home: Option<&Volume>) -> bool {
+    fn may_be_newer(&self, spare: &Volume, home: Option<&Volume>) -> bool {
         let Search::Open { has_order, .. } = &self.recovery.search else { return false };
         match home {
             _ if spare.role() != VolumeRole::Spare => false,

@@ -640,7 +640,10 @@ fn after_a_restore_the_operator_chooses_between_the_highest_copy_and_the_last_us
         has(&mut world, "h3", &[]);
         refused(resume(&mut world, false), "may be newer");
         accepted(order(&mut world, move_copy("h1", &first)));
-        accepted(resume(&mut world, false));
+        // To keep the current folder over a higher one takes `--force`.
+        refused(resume(&mut world, false), "--force to keep");
+        accepted(resume(&mut world, true));
+        assert_eq!(home(&world), first);
         assert!(volumes(&world).contains(&(0, "h1".into(), Home)));
         refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
     }

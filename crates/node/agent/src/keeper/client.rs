@@ -142,7 +142,7 @@ impl folder::Kept for Identity {
 /// Kills the host's keeper, if it has one, and waits until it is gone. Its tasks carry on.
 pub fn dismiss(folder: &Folder) -> anyhow::Result<()> {
     let began = Instant::now();
-    while folder::try_lock(&folder.keeper_lock())?.is_none() {
+    while folder::is_locked(&folder.keeper_lock())? {
         ensure!(began.elapsed() < KEEPER_TIMEOUT, "the keeper does not die");
         if let Ok(keeper) = folder::load::<Identity>(&folder.keeper_lock()) {
             keeper.kill();
