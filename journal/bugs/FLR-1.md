@@ -22,8 +22,10 @@ All three remained after the fixes of [CK-10](CK-10.md).
 An existing test also showed that a replacement task could run two ticks in spite of its debt, because its first, frozen tick counted as a run.
 
 **Cost.**
-- A floor of under 10 s stops every job that uses the disk or network. The judge's harvest fell from 0.788 to 0.787.
-- A service that needs such a job's lock file waits 10 s or more.
+- A floor of under 10 s stops every job that uses the disk or network. The judge's harvest fell from 0.788 to 0.787, and its `jittery-writer/0` from 0.835 to 0.711.
+- A service that needs such a job's lock file waits 10 s or more. With an unseen lock, the longest outage was 22.8 s against 4.3 s before, in one run each.
+  The wait also made the deadlock of [FLR-6](FLR-6.md) likelier.
 - Any job whose speed was never measured is frozen for up to 10 s when the agent dies.
+- The fault run's `paced jobs` check is unchanged but now shows less, since its breaches of 10 s fit inside the first wait.
 
-**Left.** [FLR-4](FLR-4.md) and [RFL-2](RFL-2.md). A job's speed can also be too high if it catches up gently in its trial, or at over 1.8 times its rate for more than 2 s.
+**Left.** [FLR-4](FLR-4.md), [FLR-8](FLR-8.md) and [RFL-2](RFL-2.md). A job's speed can also be too high if it catches up gently in its trial, or at over 1.8 times its rate for more than 2 s.

@@ -1,0 +1,11 @@
+# FLR-7: a job that sends every 10 s is not halved
+
+**Found by** a model tester, in a review of the fix of [FLR-1](FLR-1.md).
+
+**How it showed.** Such jobs kept 60 to 105% of their rate over 50 s of a breach, 12 of 12, which breaks guarantee 4. Before that fix they kept 100%. Jobs that send every 0.5 s keep 8 to 17%.
+
+**Cause,** by the code. The least of the job's 2 to 5 s means is 0, the trial misses the tick that starts it, and bytes with no baseline never park a job.
+
+**Open.** No fix has been tried yet. Where free bytes are 0, `long_mean` could be the baseline. With debt capped at 10 s that parks such a job, so [FLR-6](FLR-6.md) must be fixed first.
+
+**Test.** `tests/known-bugs/moves/flr-7-periodic-sender.py`, expected to fail. In a later run, on a shared CPU, 5 of its 6 jobs kept over half.
