@@ -24,3 +24,8 @@ So once the revocation is in force, the leader logs the removal again, and takes
 each failed before the fix. `a_learner_that_was_dropped_for_its_silence_may_come_back` passes with and without it.
 
 **Cost.** Two more commits for each removal, and about 30 bytes in the snapshot for each name that was ever removed. It is part of disk format 4 and wire format 5.
+
+**Left.** If the leader dies between the revocation and that second entry, such a server keeps its seat, and a restarted server waits for it. A model tester showed this with slow syncs and a timed kill.
+The leader should refuse the name from the first entry until the revocation. This has no test.
+
+The first script for this bug is a race. It showed the bug in one of four runs with `--learner` before the fix, and in none of four after.

@@ -11,3 +11,5 @@
 **Left as it is.** A volume that the job no longer names, and that someone has emptied, still needs `--unverified`. Nothing tells that from a copy that moved its files away.
 
 **Cost.** None.
+
+While such a folder is still there, the source of a move cannot be verified, as before TOP-5. Move it out of the replica's folder first.

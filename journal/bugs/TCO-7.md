@@ -18,3 +18,5 @@ starts, before any status. The ledger counts only what is more than it has heard
 
 **A bug that the fix caused.** The sum was stored only when a launch ended. After a reboot it fell, and the replica was not charged until it had used that much again. A model tester found this.
 Each reading is now stored before it is reported, which is one small write a minute for each best-effort task. Only the tester's script covers the reboot.
+
+**Left.** That file is not synced. If a power cut or an emptied task folder takes it, the task is not charged until it has used as much again. Before this fix, a power cut did not do that.

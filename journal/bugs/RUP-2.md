@@ -1,0 +1,3 @@
+# RUP-2
+
+See [RUP-1](RUP-1.md).

@@ -1,0 +1,3 @@
+# RUP-3
+
+See [RUP-1](RUP-1.md).
