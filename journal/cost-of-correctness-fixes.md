@@ -79,3 +79,8 @@ Large replies, forwarding through the disk, and the write before a `/latency` qu
 
 48c308e2 and 66a36a4d ran the first of those commands in turn, three times each. The agent used 0.140, 0.172 and 0.180 cores before, and 0.185, 0.151 and 0.178 after, which is level within the noise.
 With the load's extra it was 0.41, 0.41 and 0.63, against 0.71, 0.28 and 0.53. Every request was counted. Handing each task's output to the reaper, at its launch, was not timed.
+
+## The router's fixes after 0.5.0
+
+`tailbound-proxies cost --services go --rounds 1 --seconds 8` ran 39a60e16 and edb7fd8e in turn, which differ by the fixes of VOS-2, RFI-3 and FCL-15.
+It carried 29,159, 24,233 and 25,363 requests for a second of CPU before, and 21,616, 27,162 and 27,229 after. The noise is larger than any difference.

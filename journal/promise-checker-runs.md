@@ -1,7 +1,7 @@
 # The promise checker's last runs
 
 The [promise checker](../tests/checker/README.md) had never passed a whole run. A model that had written none of the product traced the three failures of its latest record, and then ran it on new seeds.
-The table and [one with five servers](#five-servers) are all of those runs, each made once. Other model testers made the last four in the table. The others used debug builds, on six CPUs of a cgroup v1 machine whose other CPUs ran builds and fault runs.
+The table and [one with five servers](#five-servers) are all of those runs, each made once. Other model testers made the last seven in the table. The others used debug builds, on six CPUs of a cgroup v1 machine whose other CPUs ran builds and fault runs.
 
 | Seed | Program | Servers | Faults | Result |
 |---|---|--:|--:|---|
@@ -13,6 +13,9 @@ The table and [one with five servers](#five-servers) are all of those runs, each
 | 730419 | c8604420 | 5 | 106 | **Failed** `port_coverage`, `budgets` and `tokens`. See [below](#three-runs-on-c8604420) |
 | 264871 | c8604420 | 3 | 118 | **Failed** `endpoints` |
 | 918356 | c8604420 | 3 | 118 | **Failed** `deploys` |
+| 596917 | 39a60e16 (0.5.0) | 3 | 106 | **Failed** `coverage_returns` and `endpoints`. See [below](#three-runs-with-those-checks) |
+| 253995 | 39a60e16 | 5 | 105 | **Failed** `live_endpoints` |
+| 254534 | 39a60e16 | 3 | 116 | **Failed** six checks, and a drill crashed |
 
 No run got a 429, so the check of those judged nothing.
 
@@ -56,7 +59,7 @@ Run 581903 shared its CPUs with some light scripts. Two checks failed.
 
 ## Three runs on c8604420
 
-All three shared their CPUs with the tester's scripts, and 730419 most of all. No whole run has followed the fixes.
+All three shared their CPUs with the tester's scripts, and 730419 most of all.
 
 | Seed | Check | What it saw | Cause |
 |---|---|---|---|
@@ -80,14 +83,44 @@ A model tester had proposed 15 changes to an earlier copy of the checker. Anothe
 | 14 | `unanswered` fails a write with no answer at 6.4 s. The late answer itself is not recorded |
 | 15: 13 more checks, and 13 faults | `epochs`, `revocations`, `members`, `discovery`, `one_signal` and `backoff` are added. The faults are not, nor the checks of health, waits, shutdowns, woken servers, early reports, small changes and moves under faults |
 
-No other model has read these additions, and they have had no whole run. The new clients ran for under a minute against `tailbound dev`, so `epochs` has met no restore.
-Each added or changed check caught its forgery, in that record or in the three above. Judged again, those three lack the evidence for four of the new checks, and fail two.
+Judged again with these additions, the three runs above lack the evidence for four of the new checks, and fail two.
 
 | Check | What it saw | Cause |
 |---|---|---|
 | `unanswered` | Twelve writes, in all three runs, had no answer after 6.5 s | Probably [BRE-5](bugs/BRE-5.md), which was fixed later |
 | `backoff`, in 918356 | A replica was stopped 1 s after an outage of 4.4 s | Probably [BRE-14](bugs/BRE-14.md), which was fixed later |
 | `backoff`, in 264871 | Twice, replicas were stopped about 4.8 s after an outage of 6.4 s. The check wants 4.9 | Not traced. Each time, one server was cut off for 5.2 s as another restarted. The check times an outage by acknowledged writes, which may overstate it |
+
+## Three runs with those checks
+
+All three shared their CPUs with the tester's scripts, on a busy machine.
+
+| Seed | Check | What it saw | Cause |
+|---|---|---|---|
+| 596917, 254534 | `coverage_returns` | Seconds stayed below 1 for 13 s after an agent's return | The product: FRE-1. It fits run 827267 too |
+| 596917 | `endpoints` | One answer lacked a replica, after all servers had restarted behind slow relays | The check. No server had a measurement of that host, and the check read that as an age of 0 |
+| 253995 | `live_endpoints` | A rebooted host's dead replica was listed for 14 s | The check. The host was the last to return from a silence of the fleet, and the manual gives it 7 s more |
+| 254534 | `budgets` | 20 tasks seemed to outlive their release | The product misdated the entries: [FRE-2](bugs/FRE-2.md). No host was booked twice |
+| | `endpoints` | Healthy replicas were withdrawn for 4.5 s | The product: [FRE-3](bugs/FRE-3.md) |
+| | `withdrawal` | A silent host's endpoint came back | The product: [FRE-4](bugs/FRE-4.md) |
+| | `live_endpoints` | Restarted servers listed a dead replica | The product: [FRE-5](bugs/FRE-5.md) |
+| | `members` | It succeeded while a server was dead | The check. That server had been removed |
+| | The `reused_port` drill | It crashed, so the later drills did not run | The checker. Its host refused new promises after a spike. It now asks `plan` for a host, which no run has tried |
+
+The tester also read the seven new checks against the manual, and made five stricter. Another model read the changes, and narrowed the two excuses.
+
+| Check | Change |
+|---|---|
+| `unanswered` | A slow disk excuses nothing |
+| `epochs` | Each period between restores and recoveries has exactly one epoch |
+| `revocations` | A write later in the revocation's own entry fails |
+| `members` | It has no second of grace, and the command must succeed once. A removed server does not count |
+| `backoff` | Stops that bear a token count too |
+| `endpoints` | Behind slow relays, a host is silent if no server has a measurement of it, and one has those of most hosts |
+| `live_endpoints` | A host that rebooted in a silence of half of the fleet has 7 s, while no server measures it |
+
+Each of these checks has a new forgery. Judged again, the three records fail these seven checks only for FRE-3 and FRE-5. No whole run has followed.
+In 254534, the forgery `a_replica_unlisted_on_a_host_that_is_heard` went unnoticed. It had picked a host whose measurements were 8 s old behind slow relays, and now avoids such times.
 
 ## A host that hears and is not heard
 
@@ -105,3 +138,7 @@ We checked this on a local cluster, by dropping packets of an agent's present co
 
 Relays end such a connection with `TCP_USER_TIMEOUT`, and giving hosts the same is one line. But that option also ends a connection whose peer is only slow to read,
 so all hosts of an overloaded relay might dial at once. We had no time to try that under overload, and the bug costs only time. It is a known issue, CK-18.
+
+## Four runs on 7fcc8b21
+
+Seeds 107912, 737417, 667740 and 481516 all failed. [Their causes](unlanded-fixes.md) are partly inferred.

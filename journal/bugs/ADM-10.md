@@ -16,3 +16,7 @@ passes, once it follows the rename of a moved copy.
 **Cost.** None.
 
 **Left.** A disk that is mounted on one volume inside the folder is not emptied. That removal stays listed until the disk is unmounted.
+
+**State.** What is left is on purpose, since a removal that enters a mount can delete other data ([PUB-15](PUB-15.md)). [Volumes](../../docs/volumes.md#looking-and-removing) says so.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

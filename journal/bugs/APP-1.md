@@ -17,3 +17,5 @@ A digest now counts each replica's failed exits in a row after such lives. Two o
 
 **Cost and limits.** A worker that begins to end on purpose with a code other than 0 or 124 is rolled back. A second crash after that minute is not judged.
 A worker that exits within 10 s is still rolled back, as the manual promises: a program that goes into the background looks the same.
+
+**Expected failure.** `tests/known-bugs/moves/app-1-rare-crashes-fail-no-version.py` shows a part of what is open.

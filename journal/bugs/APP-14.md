@@ -15,3 +15,5 @@
 **Test.** `bad_versions::a_blip_of_one_replica_does_not_make_a_rollback_pass_over_the_version_that_serves`.
 
 **Cost and limits.** A version that shares the job with its predecessor is passed over.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

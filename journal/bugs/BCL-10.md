@@ -13,3 +13,5 @@
 **Cost.** Such files must be changed once. The changelog has the step.
 
 **Left.** `1.024 ms` is still a fraction, since Tailbound itself writes times that way.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

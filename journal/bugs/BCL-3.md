@@ -19,3 +19,7 @@
 
 **Cost and limits.** Without a check, `wait` and the `--wait` of `scale`, `restart`, `rollback` and `promote` take about 8 s longer. `rollout.state` still turns `complete` after 2 s, so API clients must read `/outcome`.
 The host times a finished life: see [VOU-1](VOU-1.md).
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+
+**Expected failure.** `tests/known-bugs/moves/bcl-3-rollout-completes-before-its-outcome.py` shows what is open.

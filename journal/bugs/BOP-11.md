@@ -15,3 +15,5 @@ cgroups are, and an agent with a new task folder ends their tasks before it star
 **Cost.** One small file. If such an old task will not die, the agent does not start.
 
 **Left.** Without cgroups, or if the volume disk is mounted only after the agent has started, only the keeper ends the old tasks.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -14,3 +14,5 @@ before the host has made that volume.
 **Cost.** A job that gains a volume at its very first start since c88506b waits for the steps that `status` gives.
 
 **Left.** A volume that has gone by that first start, and that the job does not name then, starts empty if its name comes back.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -14,3 +14,5 @@ The roster follows the list's signature with one of its own, so 0.4.0 passes it 
 **Cost.** 32 bytes in each list for each token.
 
 **Left.** A cluster that is restored straight from the second release, without having run a later one, has no roster. Check the tokens that the restore prints.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -17,4 +17,10 @@ emptied folder count as a copy, so the replica waits for the operator's word.
 
 **What failed.** The first fix also refused an empty copy that was moved with `--unverified`, which an existing test caught.
 
-**Left.** A task that ends with its machine, or while the agent is down, gets its mark only [from the next agent](VOS-4.md). The loss of only some files is not noticed.
+**A task that no agent saw end** gets its mark [from the next agent](VOS-4.md), which missed a volume that was emptied before then. That agent now also marks a volume whose folder changed after the task had left it.
+The time is that of the boot, or of the keeper's `vacated` file. That costs one small write at the end of each launch with volumes. A spool that was empty waits too, if somebody has made and deleted a file in it since.
+The tests are `files_that_were_deleted_while_no_agent_ran_are_missed_unless_their_task_still_did` and `files_that_were_deleted_between_a_reboot_and_the_agents_start_are_missed`, which edits the stored boot id.
+
+**Left.** The time is unknown [without cgroups](GHO-2.md), if the keeper was dead too, or if other processes outlived the task's first. Files that were deleted before the reboot are not missed either.
+Without a time, a task that drained its spool and ended leaves the same disk as one that ended and was robbed. The first must start, so the second does.
+The loss of only some files is not noticed. An operator who deletes a stale lock file leaves the same disk as one who deletes a file by mistake.

@@ -19,3 +19,7 @@
 **Test.** `a_server_is_revoked_even_if_the_leader_dies_during_its_removal` in `server/revocation.rs`. It cannot choose the instant of the kill, so without the fix it failed in only one run of five. A first form, which watched the members, never did.
 
 **Left.** No snapshot holds that note. If the next leader has loaded a snapshot from after the removal, `revoke server NAME` is still needed.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left.

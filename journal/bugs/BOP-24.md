@@ -11,3 +11,5 @@
 **Test.** `a_restore_voids_a_join_token_only_for_a_host_that_was_forgotten` in `server/revoked_before_a_restore.rs`.
 
 **Cost.** A few bytes of the list for each revoked node. With a list or a backup of 0.4.0 the token can still be voided, which is the safe side.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

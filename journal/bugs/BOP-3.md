@@ -14,3 +14,5 @@ That happened if `--task-dir` was on the same disk, or if the host had had no vo
 **Cost.** One more small read at each use of the volume folder. To give up a disk, an operator deletes two files.
 
 **Left.** A host that loses both folders, and has a join token at hand, enrols afresh and knows of no disk.
+
+**Expected failure.** `tests/known-bugs/moves/bop-3-host-forgets-its-missing-disk.py` shows what is open.

@@ -18,3 +18,5 @@ Letting a confirmed home of a later epoch pass beside a higher spare was tried a
 
 **Cost and limits.** One small write for each replica after a restore, and new fields in disk format 4 and wire format 5. Each later restore asks again until the higher spare is removed.
 A folder has no note if its replica has not run since the upgrade, or if its disk was too full for one. Then the numbers alone decide.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

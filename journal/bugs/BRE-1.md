@@ -17,3 +17,5 @@ With the other changes to the floor, the judge's harvest fell from 0.787 to 0.78
 **What failed.** Counting the idle time before a job's first use left a job that writes once a second with 2%.
 
 **Left.** If a job's bursts of CPU begin only under the floor, its rhythm is not learned, and it is held to a share of what its trial showed.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

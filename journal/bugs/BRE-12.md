@@ -17,3 +17,5 @@ The rules for sizes and slow hosts have no test of their own.
 A version whose first request comes after its rollout is not judged. A server that has just started knows of bad requests from the last 20 s only.
 
 **Wrong guesses.** A digest's `work` looked like the place to count failures, but it can skip the last window of a burst. A first rule failed a version at its second bad burst, which a cold start can have.
+
+**Expected failure.** `tests/known-bugs/moves/bre-12-late-traffic-fails-no-version.py` shows what is open.

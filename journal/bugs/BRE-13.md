@@ -13,3 +13,5 @@
 **Cost.** A replica that outlived its agent's absence also stays withdrawn through such a pause, until the new agent's report commits.
 
 **Left.** The memory is each server's own, and does not outlast its restart.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

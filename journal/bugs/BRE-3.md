@@ -15,3 +15,5 @@ A job that arrives under the floor has no earlier speed. If it mostly sleeps in 
 
 **Left.** The newcomer's factor is a margin. One that catches up at three times its rate looks like one that is three times as fast, until it is let run freely.
 An adopted job is taken to have missed 60 s, which covers an agent's absence of about two minutes.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

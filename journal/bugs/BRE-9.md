@@ -14,3 +14,5 @@ Handing the spikes to the successor was considered. A stop-first deploy has no s
 **Tests.** `record::a_spike_outlasts_its_task_and_then_its_agent_but_not_its_quarter_of_an_hour`, `succession::a_spike_bars_its_host_after_a_deploy_for_as_long_as_the_service_is_there`, and the good cases beside them.
 
 **Cost and limits.** One field of the digest, and one small file. A deploy that mends a slow service no longer opens its hosts to new promises at once. An agent of 0.4.0 still forgets, and a reboot may erase the record.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

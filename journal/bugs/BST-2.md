@@ -15,3 +15,5 @@
 **Wrong turns.** Waiting for the socket to be readable did not tell a silent caller from another. Peeking does.
 
 **Left.** Callers that begin a handshake and stall hold its place for 10 s each, and so delay other nodes' new connections.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -15,3 +15,5 @@
 **Wrong turns.** The tester's script passed once on 0.4.0, since it freed too little for the backlog to be tried. A copy that frees up to 64 MiB showed the bug, and passes now.
 
 **Left.** The file gives no room back. `--history-size` bounds neither what is also in memory nor the pages that a large transaction replaces, so the file can outgrow it, as was seen at 50,000 hosts. That was not run again.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

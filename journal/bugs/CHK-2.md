@@ -17,3 +17,5 @@ Leaving the bytes in the FIFO was not tried: a long secret could fill it, and bl
 a character or two that only look like a secret's end may be masked.
 
 **Left.** A keeper that is killed between a read and its write still loses that piece of the log.
+
+**Later.** [RH5-3](RH5-3.md) closed most of what this left, and has the rest.

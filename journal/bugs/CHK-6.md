@@ -13,3 +13,5 @@
 **Cost.** After an agent's restart of over 2 s, its healthy replicas are listed two commits later than they were.
 
 **Later.** [RHI-1](RHI-1.md) closed two gaps in this.
+
+**State.** Fixed, judged by reading. The test above has gone. `a_host_that_returns_stays_absent_until_the_ledger_knows_what_it_has_to_say` covers the rule.

@@ -30,3 +30,5 @@ Every run counted all 1,000,192 requests. The ranges overlap, and other fixes li
 Where the numbers differ, the service's first bytes now say where its stream starts. The test is `a_client_may_take_the_first_of_several_numbers`.
 
 **Left.** After the handshake, a stale reset is believed if its number falls within the stream or the 16 MiB after it.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

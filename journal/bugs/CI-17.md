@@ -13,3 +13,5 @@
 **Cost.** One empty folder for each such task, for an hour.
 
 **Left.** An agent that first hears of a task as stopped, in its first assignment, cannot know whether an earlier agent ran it. `logs` still says that its output is missing.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

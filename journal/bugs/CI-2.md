@@ -29,3 +29,5 @@ each failed before the fix. `a_learner_that_was_dropped_for_its_silence_may_come
 The leader should refuse the name from the first entry until the revocation. This has no test.
 
 The first script for this bug is a race. It showed the bug in one of four runs with `--learner` before the fix, and in none of four after.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -13,3 +13,5 @@
 **Cost.** Those seconds have no coverage.
 
 **Left.** The guard takes a task that is adopted within 1.5 s of its start for a new one, with no requests so far.
+
+**Later.** [RCT-3](RCT-3.md) closed what this left.

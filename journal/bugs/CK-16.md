@@ -11,3 +11,5 @@ A hold now ends after 10 ms, and passes the lock to whoever waits.
 
 **Left.** Each second that a returning host delivers revises what is expected of it in all the seconds that it still owes. With many brief services that is quadratic in the length of the split,
 and it leaves many cells that hold no request. That is why there were so many to join.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -14,3 +14,5 @@
 **Likely cause.** The servers shared a disk that was slow. A server shows only counts that are on its disk, and refuses if a write takes over 2 s, as the manual says. Nothing was found that prolongs the refusal. The disk of the original run was not measured, so this is not proven.
 
 **Not changed.** Answering would let a power cut take back counts that were shown. `provisional=true` gives them. `a_server_whose_disk_is_full_shows_nothing_that_a_power_cut_takes_back` tests the refusal.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

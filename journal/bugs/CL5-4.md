@@ -19,3 +19,7 @@ A lost host's replica that was withdrawn stays so, unless the list would be empt
 ## Test
 
 `silence::lost_hosts_that_a_job_has_done_without_are_listed_again_only_if_nothing_else_is`. The tester's script passed before it was removed.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left. A server that restarts while every relay is down may list hosts that died together, until a relay is back.

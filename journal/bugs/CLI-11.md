@@ -11,3 +11,5 @@
 **Tests.** `turns::no_endpoint_is_withdrawn_while_load_balancers_back_off_from_an_outage`, seen to fail without the fix.
 
 **Cost and limits.** A deploy just after an outage, or after a forward step of the leader's clock, takes up to 20 s longer. An outage of only the server that Traefik polls is not seen.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

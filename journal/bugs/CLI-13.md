@@ -11,3 +11,5 @@
 **Test.** `logs::a_cursor_keeps_the_place_of_a_task_that_an_answer_leaves_out`, `logs::follow_holds_a_line_until_it_or_its_task_ends`, and `log_cursor.rs`. The finder's two scripts show the bug before, and not after. They fail without the fix.
 
 **Cost and limits.** A cursor holds 256 tasks, and older ones are then no longer followed. A prompt with no line end is not shown while its task runs.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

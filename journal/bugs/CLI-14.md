@@ -12,3 +12,5 @@
 
 **Cost and limits.** A file that gives a `max_replicas` equal to `replicas` still counts as giving none.
 The stored job cannot tell the two apart, and a new field would make each such file a new version after an upgrade. `tests/known-bugs/moves/cli-14-scale-forgets-an-equal-ceiling.py` shows it.
+
+**A later attempt** kept the equal figure (7020d7cf). A model tester read that sending a job's own spec back would then erase its maximum, and that a rollback could inherit one. Nobody ran those leads, and the attempt was undone.

@@ -14,3 +14,5 @@ With the rule taken out, it failed: the host was not blamed.
 
 **Cost.** A lone host that loses all its own relays at once, while some other works, is blamed too. A host with one relay still cannot be
 told from it.
+
+**Expected failure.** `tests/known-bugs/moves/cli-18-dead-host-behind-its-only-relay.py` shows what is open.

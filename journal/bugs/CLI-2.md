@@ -12,3 +12,5 @@
 
 **Cost and limits.** A job that an earlier release rolled back still holds the version that it left. Its data cannot tell that from an `apply` of the older file, so `rollback` refuses both and names `--to`:
 `rollbacks::a_version_that_an_early_release_may_have_rolled_back_comes_back_only_by_its_number`. After the job's next change, rolling back far enough can still reach that version.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

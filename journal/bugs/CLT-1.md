@@ -27,3 +27,4 @@ Such an image now starts in `/`, where the job's user usually cannot write.
 ## Left
 
 An image with no such step, as from `podman import --change`, still starts in `/task`. A script in `tests/known-bugs` shows that, and is expected to fail.
+No rule can mend it without moving others: that image has the same configuration as one whose builder wrote `/` unasked, and neither has a step. The test above makes its `unasked` image with that very command, and requires `/task`.

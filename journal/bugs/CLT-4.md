@@ -18,4 +18,8 @@ The second message only stops the clock. The request waits 250 ms from its first
 
 ## Test
 
-`http2::an_error_soon_after_a_streams_first_message_fails_it_however_many_came_between`. It was seen to fail without the fix, and the tester's script passes. In `grpc_calls_are_told_apart_and_a_stream_is_answered_by_its_first_message` two expected outcomes changed places, since the stream is now counted later.
+`http2::an_error_after_a_streams_first_message_fails_it_however_many_came_between`. It was seen to fail without the fix, and the tester's script passes. In `grpc_calls_are_told_apart_and_a_stream_is_answered_by_its_first_message` two expected outcomes changed places, since the stream is now counted later.
+
+## Later
+
+[RCL-8](RCL-8.md) closed what this left: a later error adds a failure.

@@ -11,3 +11,5 @@
 **Tests.** `clocks::one_client_that_closed_its_side_and_waited_does_not_speak_for_those_that_leave`, seen to fail without the fix. `clocks::a_long_stall_is_seen_to_its_end_where_clients_close_their_side_and_wait` guards RFG-5. The tester's case has 0 of 540 late.
 
 **Cost and limits.** Clients that leave within 5 ms of their request look like the probe. After each probe, one of them is late and 16 are unknown.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -30,3 +30,5 @@ every slow starter that has no `ready` check and deploys today.
 **A new bug from the counting of refusals.** A fault run then found 998 of 1,000 spans at a coverage of 1, every 5 s. The counter declares a port and never listens. After its first 60 s
 the agent's own refused check of that port became a request that does not count, and took a span with it. A refused check now leaves nothing:
 `a_refused_check_leaves_nothing_that_a_span_could_be_paired_with`.
+
+**State.** Fixed, judged by reading. The last test is now `a_refused_check_is_no_request`.

@@ -11,3 +11,5 @@
 **Test.** `filter::tests::a_path_is_the_same_with_escapes_or_after_its_host`, seen to fail without the decoding. The tester's script now has 0 of 540.
 
 **Cost.** One more pass over each path.
+
+**State.** Fixed, judged by reading. Since [one source](../one-source-for-requests.md) counts requests, no span is matched with a request, and the test above has gone. The nearest is `a_request_whose_client_left_in_time_does_not_count_by_its_span`.

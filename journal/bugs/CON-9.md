@@ -17,3 +17,7 @@ The last section has its present state. The scripts and tests that the others na
 ## Since [one source](../one-source-for-requests.md) counts requests
 
 The HTTP/2 case cannot be fixed. While TCP holds earlier replies back, a handler that was ready at once and one that became ready as its turn came send the same packets. So those replies are unknown, and never good or late. Test: `backlogs::a_stream_behind_others_may_not_have_been_ready_and_is_unknown` in `crates/core/requests/tests/records/`. Such a job can say `measure = "spans"`.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left.

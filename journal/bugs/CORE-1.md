@@ -51,3 +51,5 @@ with nobody, and `doctor` fails for it.
 
 **Guessed wrongly.** The first design compared memberships alone. That misses a fork that has taken a joiner, and wrongly condemns an
 emptied founder while it replays its own early log. In the first build a joiner adopted the id of a server that was about to change it.
+
+**Expected failure.** `tests/known-bugs/moves/core-1-old-disk-serves-alone.py` shows what is open.

@@ -17,3 +17,5 @@ reach, the copy serves, as a moved server must. It keeps asking for as long as t
 A cluster that is [meant to have several servers](../server-count.md) never has an only server that serves, so no copy of it does.
 
 **Left.** In a true cluster of one, a copy cannot be told from a move if the original is down or out of reach until one of the two restarts.
+
+**Expected failure.** `tests/known-bugs/moves/core-4-copy-of-the-only-server.py` shows what is open.

@@ -13,3 +13,5 @@
 **Cost.** Revocations in a row take 0.5 s each, and 2 s if a relay is stalled or of release 0.4.0, or if all are down.
 
 **Left.** After those 2 s the answer is 200 all the same, since the revocation is in force and a leaked token must not wait for a relay. The leader logs that a backup is needed. An enrolment that voids a former key does not wait.
+
+**Expected failure.** `tests/known-bugs/moves/dat-1b-restore-undoes-a-revocation.py` shows what is open.

@@ -20,3 +20,5 @@ A repeat in the moment before the host reports its acceptance still passes.
 **Tests.** `a_copy_that_its_host_has_accepted...`, `the_copy_of_a_move_that_was_given_up...` and `after_a_restore_a_copy_that_was_found...` in the planner's `volume_orders.rs`, and `a_source_is_listed_as_one...` in `hosts/volume_orders.rs`. Each fails without its fix.
 
 **Cost.** One more read after `volume move`. Going back twice to a folder, with no start in between, needs `--unverified`.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Tests.** `bad_versions::a_best_effort_version_is_not_blamed_while_its_only_host_is_drained`, seen to fail without the fix.
 
 **Cost and limits.** A version that lacks a replica stays in progress if the old one would lack it too. [BCO-5](BCO-5.md) has the case in which it would not.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Tests.** `bad_versions::a_worker_that_is_restarted_after_each_spell_of_work_keeps_its_version`, seen to fail without the fix.
 
 **Cost and limits.** A version that crashes after 10 s or more of each life stays, as at c88506b. A worker with shorter lives is still rolled back.
+
+**Later.** [APP-1](APP-1.md) closed most of what this left, and has the rest.

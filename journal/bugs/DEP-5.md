@@ -11,3 +11,5 @@
 **Tests.** `turns::a_rollback_passes_over_a_lost_host_if_a_majority_stays_up`, seen to fail without the fix.
 
 **Cost and limits.** A new version still waits for the host, and so does the rollback of four or fewer replicas. Going on would bring CHK-1 back for those.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -12,3 +12,5 @@ The first fix moved none after that, which left a successor on a host at which i
 **Tests.** `turns::a_drain_lets_a_stop_first_successor_take_its_time`, seen to fail without the fix, and `a_stop_first_successor_that_fails_by_its_hosts_fault_is_tried_on_another`.
 
 **Cost and limits.** A stop-first successor that runs but never turns ready stays on its host, and is named as the blocker.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

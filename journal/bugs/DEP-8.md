@@ -11,3 +11,5 @@
 **Tests.** `bad_versions::a_lost_replica_gets_the_room_that_was_kept_for_a_rollback`, seen to fail without the fix.
 
 **Cost and limits.** A new change in the log, `FreeKeptRoom`. A rollback may then lack room.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

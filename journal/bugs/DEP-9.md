@@ -14,3 +14,5 @@
 `evidence::a_stop_first_version_whose_requests_cannot_be_measured_is_undone_unless_none_come`, seen to fail without that change.
 
 **Limits.** It still passes if nothing shows a request, since that cannot be told from traffic that has paused.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

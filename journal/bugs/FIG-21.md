@@ -17,3 +17,7 @@ The last section has its present state. The scripts and tests that the others na
 ## Since [one source](../one-source-for-requests.md) counts requests
 
 The limit cannot be fixed: a client that waits for an answer and one that pauses send the same frames before they cancel. Both count as failed, which is never falsely good. Calling both unknown would stop a hung service from being `broken`.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left.

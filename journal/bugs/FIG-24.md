@@ -30,3 +30,7 @@ Seen to fail with the fix taken out:
 ## Cost
 
 A new doubt and a new note on the wire. `unread` may now exceed `count`.
+
+## State
+
+Fixed, judged by reading. The last test is now `unknown_requests_are_doubted_once_they_could_use_up_the_error_budget`.

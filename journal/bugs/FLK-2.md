@@ -18,3 +18,5 @@ in which the product does lose the last words ([K13](K13.md)). And a log that co
 
 **Not seen to fail.** A test slept where it can wait for the reaper's note of a timeout. Four let go of a port before its program had bound it. Two that rename a host left its cgroups and its folder behind.
 The first cure for that failed in turn: `agent-teardown`, run milliseconds after an agent's start, met a keeper that was still starting, and said "Directory not empty". That race is the product's: see [FLK-2b](FLK-2b.md).
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Test.** `a_helper_that_has_no_socket_yet_is_ended_unless_it_is_another_hosts`.
 
 **Left.** A killed agent's child holds the agent's lock until it runs its own program. A teardown in that instant changes nothing, and says that the agent still runs.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -10,3 +10,5 @@ The agent's log fits this, but the answer was not kept, so it is not proven.
 **Fix.** The test sends the export again until none of it is reported as rejected.
 
 **Also seen, and not traced.** `watching::last_answers_resets_and_refusals_count_through_a_crash_and_its_back_off` once counted fewer than its 40 requests.
+
+**State.** The second failure is [FLK-7b](FLK-7b.md). [CI-8](CI-8.md) found and fixed a fault of the product behind the first.

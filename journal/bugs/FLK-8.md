@@ -12,3 +12,5 @@ A guest with only busybox hung within 100 such changes, with interrupts off and 
 Apart from that, the suites have grown to 660 s, so the whole machine is now given 1,500 s, not 900.
 
 **Left.** Other code that the kernel patches, as in its network hooks, could do the same. That was not seen.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

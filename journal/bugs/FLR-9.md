@@ -9,3 +9,5 @@ It showed in 3 of 3 runs, one of them on a crowded CPU, and in 1 of 2 before tha
 
 **Tried and undone.** A run of 1 ms after each long wait, in place of 10 ms. Of four real senders, one was parked, against two. But that one let out 19 s of work, against 10 s, since the freezer is not that exact.
 A larger lump is worse than a frozen job, so such jobs are still parked. There is no expected failure.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

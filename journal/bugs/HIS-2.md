@@ -28,3 +28,5 @@ A server refuses a bundle with seconds that it would not count, and gives no rec
 `times::a_server_gives_no_receipt_for_requests_that_it_does_not_count`.
 
 **Left.** If such an earlier agent's wall clock was set before the next one heard a server, its seconds keep that error. They are never dated in the future, and none is lost.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

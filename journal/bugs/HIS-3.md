@@ -21,3 +21,5 @@ In such a join, a cell that differs between the two sides expects the tasks of b
 The test is `owing::a_join_claims_no_deltas_whose_requests_it_lost_although_their_tasks_have_ended`.
 
 **Left.** If every server that could still count the resends is lost, the joined cells stay partial. Two merged sketches cannot be taken apart.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

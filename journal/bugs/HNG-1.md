@@ -11,3 +11,5 @@
 **Test.** `turns::steps_of_the_clocks_under_one_leader_do_not_hold_up_a_rollout`, seen to fail without the fix. The test of a real outage now leaves that gap too.
 
 **Left.** A step ahead during an election or a change of members still costs one such wait, since only the wall clock can tell how long all servers were down.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -12,4 +12,4 @@
 
 **Cost and limits.** A batch job that was stopped halfway needs `run` too.
 
-**A test was wrong.** One case of `a_run_a_change_or_a_stop_and_an_apply_start_it_again` asked for the rerun, against the manual. It now uses `run`.
+**A test was wrong.** One case of `a_run_a_change_or_a_stop_and_a_run_start_it_again` asked for the rerun, against the manual. It now uses `run`.

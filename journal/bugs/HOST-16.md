@@ -11,3 +11,5 @@
 **Test.** `confinement::a_job_reads_no_key_of_its_agent_or_of_another_job`. Without the fix the first job found root's key.
 
 **Cost.** One system call at each start. Tasks that an earlier release started keep the old keyring until they restart.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -19,3 +19,4 @@ Asking every host was ruled out: a host does not know which job an ended task's 
 A map update for each task that fails or is stopped. None of it was timed.
 
 **Left.** Above 280 tasks a second, the other logs of a job that goes on are out of reach before the hour is over.
+A fix was not tried. It needs the ledger to keep more, or hosts to keep and answer for each log's job, so it changes the cluster version or the protocol.

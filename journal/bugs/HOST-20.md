@@ -20,3 +20,7 @@ A task could still take the port, and was then sent its neighbours' spans and to
 kernel refuses every task. The test is `hindrances::no_task_of_a_root_agent_can_take_the_port_for_spans_once_agent_and_keeper_are_dead`.
 
 **Left.** An upgraded agent keeps its old port until it starts with no task to adopt. Without root, tasks are the agent's own user and can read each other's tokens anyway.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left.

@@ -26,3 +26,7 @@ The host therefore says which tasks have had no success at all. A stop-first job
 ## What is left
 
 A check proves only its own path. A service whose answers can be read, and whose clients keep to the old replicas, still rolls out on readiness alone.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left.

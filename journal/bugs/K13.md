@@ -18,3 +18,5 @@ A bind mount of each pidfd would need no process, but needs Linux 6.15 and root,
 
 **Left.** If the reaper is killed too, nothing is left that the kernel would tell. Tasks that an earlier release started have no reaper. A SIGKILL with no keeper alive
 is on purpose not written down, so that the task runs again with no retry used, as after a reboot. A task that ended while its keeper was hung keeps its code, but may lose its last output.
+
+**Expected failure.** `tests/known-bugs/moves/k13-exit-code-is-lost-with-the-reaper.py` shows a part of what is open.

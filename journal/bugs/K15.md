@@ -31,3 +31,7 @@ A service reads `holding` later after a breach.
 A server that restarted forgot the breaches. The start and end of each run of bad windows are now in the log: `a_server_that_has_just_started_knows_of_earlier_breaches`.
 
 After a first breach a service reads `holding` from 20 s on. No rule can avoid that: until the second breach, a service that will relapse and one that will not have the same measurements, for any length of calm.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left.

@@ -17,3 +17,5 @@ So it works on that kernel. But the 7.3 kernel of the fault runs has real-time g
 The change would not have cured the runs that show the bug, and they could not have tested it, so it was not built into the keeper.
 
 **Not tried.** Giving each task's cgroup a real-time budget for the move. That budget is the whole machine's, and is the operator's to share out.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -16,3 +16,5 @@ four good windows ended the count. Now any breach that four or more stalls keep 
 for 5 minutes. So a program that brings its stalls along moves once. A first try counted only windows in breach, and failed on real processes, where five good windows turn a breach into a risk. `a_replica_that_has_begun_to_stall_moves_in_the_end_and_one_that_always_did_stays` was seen to fail without this, and the tester's `--fitful` form passes.
 
 **Cost.** Such a move can take an empty host. The cell benchmark was not run again, so it is not known whether this explains all of its late replacements.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -21,3 +21,5 @@ The followers gained 3 MiB and then levelled off. The usage charts fill for 15 m
 **Left.** That run had no batch work, deploys or latency windows, so it says nothing of those. Gaps in the allocator's pages remain the guess. It would take the hour's soak, with live bytes counted, to tell.
 
 **At 50,000 hosts** [an hour's soak](../an-hour-at-fifty-thousand.md) could not tell either. The followers were level from minute 5 to 25, but the restarted one never caught up, and its growth of 5 GiB hides any small leak.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -17,3 +17,5 @@ A fault run on the same CPUs had overloaded it before, for three minutes. Hosts 
 counted a task beside its replacement. No other window was wrong.
 
 **Left.** It was not run with 4,000 hosts. Nor was K32 traced, the follower that grew by 34 MiB: that takes the hour's soak, and in this one the history was still filling its memory.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -16,3 +16,5 @@ A limit on excuses was ruled out: it would still fill a second host, and fail in
 **Cost.** While tasks fail on a full disk, the supervisor stands still for up to 1 s in 10.
 
 **Left.** The search ends after that second, having seen the open and the shallow folders first. An agent without root cannot tell jobs' files apart. An image still needs room to restart.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

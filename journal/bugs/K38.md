@@ -56,3 +56,7 @@ A relay of 0.4.0 sends no signed list, so a newer host that was forgotten keeps 
 renews nothing, and the host asks once more without a pause. The test is `an_answer_with_a_new_revocation_renews_no_lease`. Once a relay has been revoked, each start of an agent costs a second signature.
 
 **Left.** A lower relay still believes its parent's unsigned list. It must know the list before it passes anything up, and a parent of 0.4.0 sends the signed one later.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left.

@@ -26,3 +26,7 @@ backup's were all revoked since; a rescue token then makes one.
 
 **Later.** After a restore into an empty folder, a revoked token still worked until a relay connected. A restore now [suspends the backup's tokens](../verified-copies.md) and writes
 a new admin token. The test is `no_token_of_a_backup_works_until_the_last_relay_has_said_what_was_revoked`.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+
+**Expected failure.** `tests/known-bugs/moves/k39-revoked-join-token-works-until-a-relay-connects.py` shows a part of what is open.

@@ -20,3 +20,5 @@ one service, a second holds only the fuller side, and its coverage says so.
 **What went wrong on the way.** Waiting 20 s after a refusal, and then a doubling wait, left an emptied server short for too long in the
 test of restarts. It now waits three times as long as the copy took.
 The first version also took deltas in flight for resends, and so never joined two sides; the script showed that.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -34,3 +34,7 @@ could introduce the host as one with root, so the ledger holds the key to be exp
 `separation::a_host_whose_tasks_could_read_its_key_gets_secrets_only_if_its_join_token_allows`. A relay that forges the host's first introduction can still hide the gap.
 
 An agent without root names the gap in `tailbound hosts`, and the package runs it as root.
+
+## Expected failure
+
+`tests/known-bugs/moves/k40-task-may-read-a-rootless-agents-key.py` shows what is open.

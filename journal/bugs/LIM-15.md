@@ -13,3 +13,5 @@
 **Cost.** A job that the keeper parks for want of a known speed stays parked under the next agent, until the floor lifts.
 
 **Left.** The first call still gets through ([FLR-4](FLR-4.md)). An agent that was only paused does not read what the keeper saved, so it allows one call of its own.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

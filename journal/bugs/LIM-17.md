@@ -6,3 +6,5 @@
 The job is stopped once it has let go, and what it used is [no longer forgiven](BRE-1.md).
 
 **Test.** `a_freeze_is_put_off_until_the_job_has_let_go_of_a_lock_that_is_waited_for`.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -15,3 +15,5 @@
 **Wrong guesses.** Asking the peers on a timer left the host listed for half a second, as the script showed.
 
 **State: the remainder is open,** judged by reading. No later record closes what is left. It is in the [known issues](../../docs/known-issues.md).
+
+**Expected failure.** `tests/known-bugs/moves/load-2-lone-server-lists-a-dead-host.py` shows what is open.

@@ -10,3 +10,5 @@ If it was removed in between, that request applied for a new seat, and the leade
 **Fix.** The answer to that same request says that the joiner is seated.
 
 **Left.** A joiner that crashes before it has stored that answer may apply again when it restarts. Removal also revokes its certificate, which keeps it out.
+
+**Later.** [CI-2](CI-2.md) closed what this left.

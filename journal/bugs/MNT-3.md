@@ -11,3 +11,5 @@
 **Test.** `crowds::together_they_may_have_half_of_the_machines_process_ids_at_most`. It fails on the program before the fix.
 
 **Cost.** One write for each best-effort job on the host at each launch. One job's tasks together now have three quarters of the class's ids, and not all. Two runaway jobs can still fill the class.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Test.** `an_attempt_that_ends_after_the_last_sketches_is_kept_for_the_next_start`, which failed without the fix.
 
 **Left.** An agent that crashes loses the attempts that it had neither sent nor written, which are those of its last 3 s at most.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Test.** `a_replica_is_deaf_only_if_it_hears_no_host_and_a_peer_hears_some` tests the rule. Only the finder's script tests the hand-over.
 
 **Cost and limits.** A leader that hears even one host stays.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Test.** None. The finder's script needs the earlier release.
 
 **Cost and limits.** It can happen once, at the upgrade.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -20,3 +20,5 @@ The tests are `owing::a_task_that_only_the_ledger_knew_before_an_outage_is_misse
 
 **Left.** A replica that starts during an outage, and all of whose seconds of it are lost with its agent, leaves no record that it ran then. Its seconds cannot be told from those of an idle host, which sends none.
 Counting every such host as missing would lower every service's coverage for good after each outage.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

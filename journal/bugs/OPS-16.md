@@ -37,3 +37,7 @@ A replica that cannot start must be stopped before it is moved.
 of this fix in six seeds, all with a restore between a copy and the replica's first start on it. A copy that a host had merely found was taken for the operator's
 fresh one, though the replica had run on since; and a home that had never been used outranked a folder that had. The ledger now notes which copies are
 outdated, and `volume resume` asks when serials cannot tell. 20,000 seeds then passed, of which the test runs 500.
+
+## State
+
+Fixed, judged by reading. [Checksums](../verified-copies.md) replaced the refusal of a copy that would merge, and its test. `a_copy_is_compared_with_the_home_whenever_it_was_found_and_however_it_is_named` covers the case.

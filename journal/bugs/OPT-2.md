@@ -16,3 +16,5 @@ initialised still takes any backup. With `--new-authority` the restore goes ahea
 **Left.** An empty folder cannot know that an authority was replaced. It now refuses a restore that has neither `--keep-authority` nor `--new-authority`.
 
 **OPT-3,** by the same tester: the manual's restore command does not read the server's settings, so in an empty folder it took the machine's name and not `TAILBOUND_NAME`. The manual now says to give `--name`.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

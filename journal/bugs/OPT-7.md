@@ -11,3 +11,5 @@
 **Test.** `containers::a_container_still_finds_its_volume_at_the_path_that_an_earlier_release_gave_it`, seen to fail without the fix. It makes the link itself, and does not run c88506b.
 
 **Left.** They are two mounts, so a rename from one path to the other fails as it does between disks. The old path goes with the link, and at a `volume move`.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

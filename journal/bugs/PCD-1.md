@@ -20,3 +20,5 @@ So small runs could take 35% all along, and the next run added a second's work: 
 **Test.** `so_is_one_that_gets_little_done_in_each_run_and_then_all_at_once`, seen to fail without the fix. The check, its limits and its seeds are unchanged.
 
 **Cost.** Under the floor, a job that bursts when it is thawed keeps 12% of its disk and network use, where it could keep 35%.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Tests.** `bad_versions::a_rollback_takes_the_room_of_the_replica_that_failed`, seen to fail without the fix.
 
 **Cost and limits.** A start-first job may have a gap in a rollback on a full cluster.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

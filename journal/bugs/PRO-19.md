@@ -14,3 +14,5 @@ cgroups above (`cgroup/pids.rs`). A task whose fork is refused names both limits
 **Cost.** A few more reads and a write at each best-effort start. Where `pid_max` is 32,768, batch work gets about 16,000 threads in all.
 
 **Left.** The limit needs the pids controller, and does not shrink between starts.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

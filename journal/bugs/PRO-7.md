@@ -12,3 +12,7 @@
 The tester's case passes.
 
 **Cost.** One small file. A reboot may erase the bar, and a new version of the service does.
+
+**Later.** Since [BRE-9](BRE-9.md), a new version no longer erases the bar. A reboot still may.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -13,3 +13,5 @@ counted.
 With the times that are still to come kept, it failed.
 
 **Cost.** None.
+
+**State.** Fixed, judged by reading. Since [one source](../one-source-for-requests.md) counts requests, no time up to which spans were counted is handed over ([K8](K8.md)). The test above went with that time.

@@ -11,3 +11,5 @@
 **Test.** The controller's tests of `port_hoarders`. The tester's case passes.
 
 **Left.** Ports in `TIME_WAIT` belong to no task.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

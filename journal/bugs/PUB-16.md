@@ -14,3 +14,5 @@ A store of Tailbound's own was ruled out, since it would not see images that wer
 **Test.** `container_store::no_prune_takes_the_files_of_a_running_task`, on a store of its own.
 
 **Cost.** One more podman call at each start. podman cannot move a container into a pod, so a task that an earlier release started is safe only from its next start.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -15,3 +15,5 @@
 **Left.** A program that takes the port after the replica's first launch still passes the check.
 
 **Rejected.** Asking the kernel who owns the listener would close that gap. But it would fail every replica that listens through another process, as `docker run -p` does.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

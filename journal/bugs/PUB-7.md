@@ -18,3 +18,5 @@
 **Tests.** Both tests of `hosts/memory.rs`.
 
 **Cost.** On a host whose `/tmp` is a tmpfs, tasks no longer see each other's new files at its top. Huge pages, and leftovers from before a host's cgroups were last removed, are not counted.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -12,3 +12,5 @@ listens for OOM events on the task's group and on its parent: only the first sou
 **Tests.** `a_kill_for_the_hosts_lack_of_memory_is_not_blamed_on_the_task` in `lifecycle`, and `a_kill_for_a_limit_above_the_task_is_not_its_own` in `isolation`.
 
 **Left.** On v1, a task that an earlier agent started is judged by `memory.failcnt`, so one whose cache has touched its limit is still blamed.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -27,3 +27,7 @@ The reaper has one more thread, which wakes each second, and one descriptor for 
 ## Left
 
 A keeper that is killed between reading from a FIFO and writing to the log loses that read, 32 KiB at most. That is known from the code alone.
+
+## Later
+
+[RH5-3](RH5-3.md) closed most of what this left, and has the rest.

@@ -19,3 +19,7 @@ CLT-5's fix was undone.
 ## Test
 
 `tls::a_service_that_has_lost_its_certificate_fails_although_it_serves_a_plain_request`. It was seen to fail with the fix undone.
+
+## State
+
+Fixed, judged by reading. The test above has gone. Such a hello is now unknown, and [CLT-5](CLT-5.md) has the test.

@@ -19,3 +19,7 @@ CLT-6's fix was undone for replies that cannot be read.
 ## Test
 
 The last lines of `a_slow_readers_time_stays_off_the_clock_although_it_is_in_the_span`, which were not run on the faulty code.
+
+## State
+
+Fixed, judged by reading. The test above has gone, and the last one of [CLT-6](CLT-6.md) covers the case.

@@ -19,3 +19,7 @@ That half of CLT-7's fix was undone, with the half of its test that needed it.
 ## Test
 
 `join::long_polls_that_a_traced_request_wakes_do_not_count_although_nothing_overtakes_them`. It was seen to fail with the fix undone.
+
+## State
+
+Since [one source](../one-source-for-requests.md) counts requests, every long poll counts until its path is excluded, and the test above has gone. So this is open again, as part of [RWT-4](RWT-4.md).

@@ -6,6 +6,9 @@
 
 **Cause.** The fix of [CI-9](CI-9.md) caused it. That marks the time before the tap opens as unseen, which raises the `LostPackets` doubt.
 
-**Open.** No fix has been tried yet.
+**Fix.** `Gaps`, in `requests/src/gaps.rs`, tells the wait for a tap from a loss. The doubt lasts while there is no tap, and ends when it opens. The seconds before that still have no coverage.
+Raising no doubt at all was rejected: a task would look idle for as long as the tap stayed shut.
 
-**Test.** There is none.
+**Test.** `a_late_tap_is_doubted_until_it_opens_and_a_loss_for_longer`, seen to fail without the fix. The tester's delayed tap was not run again.
+
+**Cost.** None.

@@ -22,3 +22,5 @@ and `when_all_fall_silent_all_are_late_before_the_first_is_absent` in the feed. 
 and for up to 10 minutes on a server that hears them only through its peers.
 
 **Left.** A watch that is already waiting confirms no quorum. For the 3 s that it lasts on a server that is cut off, it goes by that server's own ledger.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

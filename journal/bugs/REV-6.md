@@ -17,3 +17,5 @@ Handing the lead over was rejected. Servers often share a log shipper, and would
 **Tests.** `unread_log` among the `server` tests, and the unit test in `log.rs`.
 
 **Cost.** One more thread in each node, and a wake-up of it before each write's answer. Lines that are still queued when a node ends are lost, and nothing counts them.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -22,3 +22,5 @@ Failed syncs of a log, and of the volumes' move at an upgrade, were dropped in s
 **Cost.** A file that stays unreadable keeps the agent down until an operator mends or deletes it.
 
 **Left.** A list of cgroups that fails still reads as an empty one.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -23,3 +23,7 @@ Exchanges that do not count are remembered for a minute. One span that began dur
 ## Cost
 
 Up to 4,096 exchanges are kept for each task, and a span with no exchange is tried against 48 at most.
+
+## State
+
+Fixed, judged by reading. Since [one source](../one-source-for-requests.md) counts requests, the test is `a_request_whose_client_left_in_time_does_not_count_by_its_span`.

@@ -10,6 +10,7 @@
 
 **Test.** `routes::a_blank_for_a_path_takes_several_parts`, seen to fail without the fix. The tester's script now has 50 of 500.
 
-**Left.** A blank that is a regular expression still fits one part.
+**Regular expressions.** `{name:.*}` still fitted one part. A blank whose expression is `.*` or `.+` now takes several.
+The test is `a_blank_whose_regular_expression_takes_anything_takes_several_parts`, seen to fail without the fix. It costs one more scan of each blank that a request reaches.
 
-**State: the remainder is open,** judged by reading. Routes now match at the port, and the test is `a_route_matches_the_paths_that_fill_its_blanks`. `is_wide`, in `filter.rs`, still takes `{name:.*}` for one part. If such requests have spans, those are unknown ([CON-4](CON-4.md)). It is in the [known issues](../../docs/known-issues.md).
+**Left.** No other expression is evaluated, so `{name:.*\.png}` fits any one part. Widening it would let an `exclude` hide more than it names.

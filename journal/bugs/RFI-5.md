@@ -11,3 +11,5 @@
 **Test.** `clocks::clients_that_are_known_to_wait_are_not_forgotten_when_only_their_route_stalls`, seen to fail without the fix.
 
 **Cost.** Such a stall reads `unmeasured` after its first 16 requests, where before CON-6's fix it was `broken`. The port cannot tell it from probes that wait beside clients that leave at once.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

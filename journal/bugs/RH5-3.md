@@ -11,3 +11,5 @@
 **Tests.** `logs::a_log_has_every_line_once_and_no_secret_however_often_its_keeper_is_killed`, seen to fail on 273a428, and `a_keeper_that_dies_at_any_step_of_a_batch_loses_and_repeats_nothing`.
 
 **Left.** If the keeper and every reaper that holds the FIFO die together, between the move and the write, that batch is lost. It has up to 32 KiB, and no other process has it.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

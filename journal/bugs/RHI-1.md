@@ -16,3 +16,5 @@ They use new calls, so they were not run on the old code. The tester's script wa
 **What failed.** A first try let only a report end the absence. The dead replica was still listed in 5 of 6 reboots.
 It also caused RHI-5: an agent that registers again after a dead start's late hello has nothing to report, and after its next silence its endpoints never returned.
 That is why the ledger notes the start and not the registration. `silence::a_host_that_returns_with_a_new_agent_is_listed_only_once_the_ledger_knows_its_tasks` covers it.
+
+**State.** Fixed, judged by reading. The first two tests above have gone. `a_lost_host_that_reboots_has_its_dead_replica_listed_at_no_step_of_its_return` covers the case.

@@ -28,3 +28,7 @@ A task that writes into its job's older, preallocated file uses a retry if it fa
 ## Left
 
 No size is known from before the launch. So growth by `fallocate --keep-size`, through a mapping, or with data written after it is still excused.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left.

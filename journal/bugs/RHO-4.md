@@ -19,3 +19,7 @@ The agent also searches as the disk fills up, in the background, and goes by eit
 ## Test
 
 `one_that_removes_its_files_before_it_fails_is_not_excused`.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left.

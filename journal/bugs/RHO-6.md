@@ -23,3 +23,7 @@ The keeper makes the note's file at each launch, and the reaper writes over it.
 ## Cost
 
 One small write at each launch, and one block for each task. It does not help on a file system that never overwrites in place.
+
+## Still open
+
+The [known issues](../../docs/known-issues.md) list what is left.

@@ -6,13 +6,13 @@
 
 **Cause.** The reader has a process group of its own, and outlives the command. `supervise` skips `hold_for_stragglers` in containers, where runc owns the pipe. This is what [TCL-4](TCL-4.md) left.
 
-**Fix.** The helper also opens the pipe into which runc copies the input, and holds that one for stragglers.
+**Fix.** Without a terminal, `runc exec --detach` hands the session's own pipes to the command, so the helper holds the input as it does outside containers. A child of the helper adopts the command, and exits as that does.
 
-**Test.** `containers::cut_input_does_not_end_for_a_reader_that_outlives_its_command`.
+**Tests.** In `containers`: `cut_input_does_not_end_for_a_reader_that_outlives_its_command` and `a_command_in_a_container_may_close_its_input_or_leave_it_to_a_reader`.
 
-**Cost.** Such a reader waits until it is killed, as it does outside containers.
+**Cost.** Such a reader waits until it is killed, as it does outside containers. That child takes the place of a runc that stayed.
 
-**Left.** The helper looks for that pipe every 0.2 s. A reader whose command has ended by itself before then still sees the end of its input.
+**What failed.** The first fix looked for runc's pipe every 0.2 s, and missed it if the command ended sooner.
 
 **Wrong guess.** The first try took any pipe that runc could write to, and got that of its own runtime.
 

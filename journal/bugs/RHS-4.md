@@ -12,4 +12,10 @@
 
 **Cost.** Each such kill reads every process's parent from `/proc`.
 
-**Left.** A daemon whose parent has already exited is still not found.
+**A daemon whose parent has exited** was still missed. Without cgroups, each task now gets a number that names its host as its soft limit on file locks, which Linux ignores and every child inherits (`brand.rs`).
+Three things kill all processes with that number: an agent that finds its task folder empty, a keeper whose folder is deleted, and a teardown. Each reads `/proc/PID/limits` of every process.
+The tests are the one in `brand.rs` and, without root, `a_daemon_whose_parent_has_exited_is_killed_before_its_replica_starts_in_a_new_folder`.
+
+**Rejected.** Daemons write over their environment and close their descriptors. A main process that adopted orphans would keep them as zombies.
+
+**Left.** A daemon that was launched by the keeper of an earlier release, or that has changed that limit. An agent with a hard limit on locks cannot set the number.

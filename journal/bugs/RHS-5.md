@@ -11,3 +11,5 @@
 **Test.** `volume_safety::a_replica_goes_on_waiting_for_that_word_after_the_task_folder_is_emptied`.
 
 **Cost.** None. A host that loses both folders still forgets.
+
+**Expected failure.** `tests/known-bugs/moves/rhs-5-lost-folders-end-a-wait.py` shows what is open.

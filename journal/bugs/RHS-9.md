@@ -12,3 +12,5 @@ A task does not end while one is under way. A launch that is given up puts the m
 **Cost.** While such a write waits, the host neither deletes nor reports volumes.
 
 **Not covered.** The supervisor still reads from that disk, so a disk that stalls reads too holds it up. So does a freeze when `.tasks` or `.groups` must be written again.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

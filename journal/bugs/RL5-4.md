@@ -1,6 +1,6 @@
 # RL5-4: a host without its volume disk does not say when its forgotten tasks have ended
 
-**Found by** a model tester. The fix of [OP5-2](OP5-2.md) made it reachable without a restore, and it is open.
+**Found by** a model tester. The fix of [OP5-2](OP5-2.md) made it reachable without a restore.
 
 **How it showed.** A host rebooted without its volume disk while it stopped a task that had been given up, and stayed `draining` with nothing running. If the disk goes earlier, it is `drained` while the task runs.
 

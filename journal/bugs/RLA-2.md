@@ -19,3 +19,7 @@ It covers only the volumes that were named as differing.
 ## Test
 
 `an_operators_word_does_not_cover_a_volume_that_its_source_could_not_count`.
+
+## State
+
+Fixed, judged by reading. [Checksums](../verified-copies.md) replaced that word, and the test above went with it. The nearest is `a_drained_volume_or_its_copy_is_used_and_an_empty_stand_in_is_not`.

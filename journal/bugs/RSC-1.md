@@ -11,3 +11,5 @@
 **Test.** `container_ends::what_its_command_leaves_in_a_stop_has_time_to_save`. It fails on the program before the fix.
 
 **Left.** Unlike a bare task's, their `stop_timeout` counts from the first signal. What a command leaves when it exits by itself is killed at once.
+
+**Later.** [BOP-6](BOP-6.md) and [HOST-13](HOST-13.md) closed most of what this left.

@@ -11,3 +11,5 @@
 **Test.** `separation::a_job_with_secrets_heeds_only_the_labels_of_a_join_token` now enrols in all three ways. It fails on the program before the fix.
 
 **Left.** `tailbound hosts` does not mark a label that is only claimed; a refusal and `why` name it.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Test.** `crowds::together_they_may_have_half_of_the_machines_process_ids_at_most`. It fails on the program before the fix.
 
 **Cost.** On such a host a best-effort task has about 12,000 threads at most. Two runaway tasks can still fill the class.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Test.** `the_keeper_lets_a_stopping_task_run_in_every_cycle_whatever_it_uses`.
 
 **Cost.** As for TSK-8. An agent that dies within a tenth of a second of the SIGTERM may not have lifted the job's caps yet, and the keeper does not.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -13,3 +13,5 @@
 | After | 236 |
 
 **Left.** Errors fade with time and not with requests, so the busier the others are, the more often the failing replica is tried.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -17,3 +17,5 @@ Over eight seeds the longest freeze was 501 to 1,029 s before, and is 159 to 600
 **Cost.** A culprit that stays is tried again sooner where others come and go. The stream broke 45 windows of 1,800 on average before, and 44 after.
 
 **Left.** Beside such a stream harmless jobs keep only about 0.18 of their work, against 0.09, and the promise still breaks ([K20](K20.md)).
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

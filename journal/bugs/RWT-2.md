@@ -6,3 +6,5 @@ task's own, although nothing else counted those requests.
 Now only a call to a named port is left out, and only within a second of a client's request at `PORT`. A proxy on a named port that calls `PORT` counts twice again.
 
 The test is `requests_that_a_task_passes_on_from_an_undeclared_port_count` in `crates/tailbound/tests/peers/watching.rs`, seen to fail on the program before this fix.
+
+**Expected failure.** `tests/known-bugs/moves/rwt-2-proxy-on-a-named-port-counts-twice.py` shows what is open.

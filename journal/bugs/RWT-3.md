@@ -7,3 +7,5 @@ Rounds now count only on a connection that has had 16 quick answers. Shedding on
 
 `calls_on_shared_connections_that_are_shed_before_their_spans_are_unknown` in `crates/core/requests/tests/records/join.rs` has the case. That part was not run without the fix.
 The tester's script failed before it, and passes.
+
+**State.** Fixed, judged by reading. Since [one source](../one-source-for-requests.md) counts requests, the port's rounds are not compared with spans, and the test of that has gone. [K10](K10.md) has the present rule and its test.

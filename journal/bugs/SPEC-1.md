@@ -17,3 +17,5 @@ busy unit gets 25 of 30 CPU seconds had failed there twice, with 22 and 18, whil
 **No systemd 258 was run:** apt refused the only index that had one as expired.
 
 **Cost.** A limit on tasks' memory or CPU that was set on the agent's unit must move to the new one. On systemd 258, or before 254, a host of an earlier release must be drained and rebooted to be upgraded.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

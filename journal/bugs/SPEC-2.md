@@ -10,3 +10,5 @@
 earlier package. The first was run without the fix only on a hybrid tree, where it passes, since v2 has no controllers to lose there.
 
 **Cost.** One `stat` for each hierarchy at each launch. A launch at the very moment of the restart can still fail.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -32,3 +32,5 @@ Other 429s in a long fault run had a cause elsewhere: each read of a job searche
 **Cost.** A read that would have waited over 2 s behind its route gets 429. The client then tries each server, waits for `Retry-After`, and gives up after 10 s.
 
 **Left.** Places are shared by all tokens of a kind, so one reader's flood of a route gets other readers of that route 429s too.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

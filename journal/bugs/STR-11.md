@@ -9,3 +9,5 @@
 **Fix.** Each answer is worked out from one ledger. See [readiness](../readiness.md).
 
 **Test.** `returns::a_watcher_gets_no_empty_list_when_the_only_heard_replica_exits`.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left. A silent host that still serves cannot be told from a dead one. A job's last replica is unlisted once its host is marked lost.

@@ -17,3 +17,5 @@ that second can, which the history has and the ledger does not. So each server m
 The history holds the same for a dead host, so counting only measured seconds would call a real outage kept. The verdict stays null, and reads `unreachable or unmeasured`.
 
 **Left.** A server that was down at the time may lack the marks. The loss of some of a service's replicas is not counted.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

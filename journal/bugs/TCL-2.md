@@ -13,3 +13,5 @@ The tester's script now ends with a rollback.
 
 **Cost and limits.** One new field in routers' reports, which routers and relays of 0.4.0 leave out. A canary that needs over half of its target much more often than the old version fails, even if it would have answered in time.
 For a rollout with no canary, see [UCL-2](UCL-2.md).
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

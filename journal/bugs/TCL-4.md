@@ -13,3 +13,5 @@
 **Cost.** Such a reader now waits until its own timeout or its task's end, and one idle process waits with it.
 
 **Left.** In a container, runc owns the command's pipe, and this fix does not apply.
+
+**Later.** [RHS-2](RHS-2.md) closed most of what this left, and has the rest.

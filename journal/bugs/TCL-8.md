@@ -15,3 +15,5 @@ that contradict each other are still an error. A file gets its whole mode back.
 **Cost.** Two more look-ups for each folder above each file. A folder that a task put in a delivered file's place is deleted with its contents.
 
 **Left.** A folder that became a link to another inside the working folder stays so. A folder in a file's place cannot be removed if it has a read-only folder with files inside it.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -14,3 +14,5 @@ The rules of this fix, and of TCO-3, TCO-8, TCO-9, TCO-12, UOP-3 and UOP-7, begi
 The planner's random tests now run with a quota, so that every entry's claims are audited. That showed a stale claim in the first form of this fix, which did not count again at a promotion.
 
 **Cost.** Release 0.4 cannot open the data once the version has risen. A job with a promise or volumes is still refused if its added places do not fit at the old size.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

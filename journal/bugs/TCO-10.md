@@ -12,3 +12,5 @@ Hiding only the names of real jobs was rejected: it would tell a team which name
 **Test.** `teams::a_teams_history_keeps_its_own_text_and_the_audit_line_names_the_team` and `quotas::a_program_that_cannot_start_is_not_taken_for_another_teams_job`.
 
 **Cost.** None. Elsewhere in an explanation, a word of the form `TEAM/NAME` is still hidden.
+
+**That remainder is open.** A stored reason is plain text, in which a team's own `data/x` and another team's job look the same. Telling them apart needs the ledger to mark names as it writes them, at a new cluster version.

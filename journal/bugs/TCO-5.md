@@ -21,3 +21,5 @@ Until most of them agree, it takes the earliest that is not behind the log's las
 **What failed.** The log's last time alone was not enough. An idle log moves once a second, so a token that had just expired still worked.
 
 **Left.** A lone server believes its own clock.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -19,4 +19,8 @@ starts, before any status. The ledger counts only what is more than it has heard
 **A bug that the fix caused.** The sum was stored only when a launch ended. After a reboot it fell, and the replica was not charged until it had used that much again. A model tester found this.
 Each reading is now stored before it is reported, which is one small write a minute for each best-effort task. Only the tester's script covers the reboot.
 
-**Left.** That file is not synced. If a power cut or an emptied task folder takes it, the task is not charged until it has used as much again. Before this fix, a power cut did not do that.
+**A second one.** That file is not synced, so a power cut could take it, as an emptied task folder did. The agent now keeps a copy of all sums in its data folder, which another thread syncs (`spent_copy.rs`).
+The copy counts only in the same cluster and epoch, since others reuse task ids. It costs a synced write a minute, and one when a best-effort replica, or a batch task that is in the copy, ends.
+The tests are `teams::a_replica_is_charged_on_after_its_host_has_lost_its_sum_or_its_whole_task_folder` and the one in `spent_copy.rs`.
+
+**Left.** A report does not wait for the copy, so a power cut within about half a second of a reading loses that reading's charge. The whole sum is still lost if both folders are emptied, or if the task folder is emptied and the cluster restored.

@@ -21,3 +21,5 @@ So the job's own leftovers were shown, and its group's folder was not.
 **Test.** `hosts/memory.rs`: `a_task_can_replace_the_files_that_its_job_left_in_a_tmpfs_and_writes_to_its_groups_folder`.
 
 **Left.** A folder that a task made at the top of `/tmp` before the upgrade can be used and emptied, but not removed, until the host deletes it or reboots.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

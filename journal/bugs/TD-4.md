@@ -15,3 +15,5 @@ System V segments, so their use now bounds the count.
 
 **Left.** If other programs keep over 5% of the host's memory in tmpfs folders, such a task can still be declined once. It is placed again within a second or two.
 A tmpfs that is mounted with `size=0` does not report its use, so what is left there is not counted.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -16,3 +16,5 @@ A failure that was taken to be a late request was then recorded only with one th
 **Left.** A request that waits over 15 s for its handler after its client has gone, and then fails, counts twice. Under TLS, refusals and resets still absorb the failed spans of the next 15 s, which are then `unread`.
 
 **Tests.** The first three in `crates/core/requests/tests/records/failures.rs`.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Left.** A query in those first 12 s can still find nothing `unread`.
 
 **Tests.** `answers_that_all_lack_spans_are_soon_doubted_and_are_unread_in_their_own_seconds` and the one after it, in `crates/core/requests/tests/records/failures.rs`.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

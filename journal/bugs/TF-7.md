@@ -13,3 +13,5 @@
 **Left.** New requests cancel the oldest surplus spans, so a surplus shows only once it exceeds 1.5 s of the traffic. Here that took 45 s.
 
 **Tests.** The last two in `crates/core/requests/tests/records/failures.rs`, and `connections::an_answered_check_is_counted_apart_from_the_requests`.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -15,3 +15,5 @@ The same followed the restore of a backup that 0.3.0 had saved during a move.
 
 **What failed.** Starting it unasked needs proof that it ran, since it may be half a copy. Format 2 keeps ended tasks for minutes, and its folders have no notes.
 The notes of 0.3.0 also hold for a stale spare that an operator has renamed.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

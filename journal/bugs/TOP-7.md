@@ -12,4 +12,7 @@
 
 **Cost.** None.
 
-**Left.** Data that 0.4.0 has already converted has no such date, and still gets no note.
+**Data that 0.4.0 had converted** has no such date. If its oldest `reserved` event is earlier than every meter's first reading, the report now begins at that reading, with the note. Nothing is stored, and no metered use is cut off.
+The test is `use_is_unknown_before_the_first_reading_if_a_task_was_placed_before_it` in the ledger's `usage.rs`, seen to fail without the fix.
+
+**Left.** If such data has no `reserved` event from before its conversion, it still gets no note.

@@ -14,3 +14,5 @@ The manual gives the whole procedure.
 **Cost.** The teardown is needed even if the old tasks have died. A local user can hold up a host's first start by making such a folder, which the refusal names.
 
 **Left.** The old folder is not found under a `--task-dir` that the new agent is not given. An agent without root finds it only if the data folder has the same path.
+
+**Expected failure.** `tests/known-bugs/moves/top-8-new-user-and-task-folder.py` shows a part of what is open.

@@ -11,3 +11,5 @@
 **Test.** `records/hedges.rs`, and `only_a_hedge_is_marked_as_one_for_its_replicas_host`.
 
 **Cost.** Replicas see one more header. Where spans count the requests, a hedge's span still counts. A first copy that loses after every target is one miss, but shows as failed and not as late.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Test.** `a_request_that_a_spans_name_or_kind_may_leave_out_is_not_late`.
 
 **Cost.** Only its hosts judge such a job's latency. A span's name that has a `/`, or only capitals, is still taken for a path or a method.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

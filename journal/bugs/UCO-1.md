@@ -9,3 +9,5 @@ A tester, which is a model, found it in release 0.4.0. With a token of team `pay
 **Test.** `files_that_name_the_tokens_team_and_files_that_do_not_are_one_pipeline` in `hosts/pipelines.rs`.
 
 **Cost.** One more request for such a set. `validate` has no token, so it still takes a missing team for `default`.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -17,3 +17,6 @@ folder must give `--volume-dir`.
 
 **Left.** Volumes that are on another file system than the new default are not copied. They stay in use where they are, locked against the cleaner
 while the agent runs, and its log says how to move them.
+No fix is possible while a task runs: its open files cannot follow a copy to another file system, so its later writes would be lost.
+A stopped replica's volumes could be copied, and that was not tried. The copy could fill the system's disk unasked, and a volume may be a mount point.
+`upg-3-volumes-stay-in-the-task-folder.py` in `tests/known-bugs/moves` shows what is left, and is expected to fail.

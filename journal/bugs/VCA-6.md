@@ -14,3 +14,5 @@
 
 **Timed.** `cargo bench -p tailbound --bench requests -- 100000 1000` ran c8604420 and 6933f997 in turn, three times each. The agent took 0.209, 0.205 and 0.191 cores before, and 0.199, 0.183 and 0.228 after.
 The whole runs took 5% more CPU, much of it in the part with no agent. The second commit has other fixes too.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -25,3 +25,5 @@ All of the router's fixes since 0.4.0 were timed together, alternating with that
 | A crashed worker's restart, ms | 28; 17; 12 | 54; 68; 69 |
 
 The slower restart has not been traced.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Test.** The slow service in `a_parked_job_runs_again_for_a_service_that_is_stuck_but_not_for_one_that_is_slow` now fails some requests.
 
 **Cost.** If only some of a service's requests need the job's lock, they fail until the job is stopped.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -4,8 +4,8 @@
 
 **How it showed.** With 300 kB of input still to come, `exec` exited with 141 and no message. The command did not finish.
 
-**Cause,** by reading. Most likely runc gets SIGPIPE, and passes it on.
+**Cause.** runc copied the input into a pipe of its own. Most likely it got SIGPIPE there, and passed that on.
 
-**Open.** No fix has been tried.
+**Fix.** The command gets the session's own pipes: see [RHS-2](RHS-2.md), also for the cost.
 
-**Test.** `vho-6-closed-input-ends-exec.py` in `tests/known-bugs/moves`, expected to fail.
+**Test.** `containers::a_command_in_a_container_may_close_its_input_or_leave_it_to_a_reader`.

@@ -51,3 +51,7 @@ Counts let a stale PostgreSQL copy pass, since its files had the same sizes. [Ch
 With no checksum of the source, a move needs `--unverified`. With no list of hosts, `volume resume` needs `--force`.
 
 The tests are `peers/stale_copy.rs`, and `after_a_restore_that_no_list_has_survived_tokens_and_volumes_wait_for_an_admin` in `hosts/volume_orders.rs`.
+
+## Expected failure
+
+`tests/known-bugs/moves/vol-6-half-a-backup-is-served.py` shows what is open.

@@ -11,3 +11,5 @@
 **Test.** `calls_do_not_go_to_a_stranger_at_another_address_of_the_hosts_name`.
 
 **Cost.** A name whose IPv4 address is silent does not work, though its IPv6 address is right.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

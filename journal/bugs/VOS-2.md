@@ -15,4 +15,9 @@ Looking every known name up on a timer was rejected. A gateway would ask for tho
 
 **Cost.** A check of a suspect host with a name may wait 20 ms for a look-up.
 
-**Not covered.** A name that keeps a dead address beside the new one is still checked at the dead one.
+## A dead address beside the new one
+
+A name that kept its dead address was still checked only there. The check now asks the name's other addresses of the same family after 10 ms of silence, and dials begin at the one that answered.
+The test is `calls_reach_a_host_whose_name_keeps_a_dead_address`. A suspect host with two live addresses may have its idle connections closed when the second answers first.
+
+**Left.** The attempt that finds an address dead still fails. Warnings between routers go to the name's lowest address.

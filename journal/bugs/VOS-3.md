@@ -13,3 +13,5 @@
 **Cost.** An idle connection may last 2 s longer.
 
 **Not covered.** The slowest readers are still reset, and no server can both spare them and cut off a stopped client within a minute. On Linux 7.3, clients that read 0, 0.5 and 1 kB/s all acknowledged nothing and offered a window of 0 from the 30th second of a trial to its end at 70 s. One that read 2 kB/s opened its window only after 60 s. To wait until the slowest allowed reader has emptied a 128 kB buffer would let each stopped client hold a replica's connection for half an hour. `docs/gateway.md` states the limit.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

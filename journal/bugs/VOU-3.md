@@ -11,3 +11,5 @@
 **Test.** `outcomes::a_failure_that_undoes_a_version_is_logged_before_a_client_hears_of_it`.
 
 **Cost and limits.** One dying replica among sound ones is reported only once those have lasted for 10 s. Such a version fails the wait and is still kept as good.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

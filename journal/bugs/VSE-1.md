@@ -14,3 +14,5 @@
 
 **Left.** A list that 0.4.0 signed has no hashes, so it cannot tell a new key from a new machine. A host that enrolled again under 0.4.0, after the backup, loses its labels. The changelog says to save a new backup.
 For the same reason, a restore into an empty folder under a new authority passes no labels on (VSE-2). The manual's steps now put them in the join tokens.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -13,3 +13,5 @@
 **Cost.** At the upgrade from 0.4.0, a host with no tasks is back up to 3 s later.
 
 **Left.** A clone that still runs 0.4.0 is always admitted, and an upgraded original then ends its tasks. Its hello is the same as that of a restarted agent of 0.4.0, which a rolling upgrade must admit.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

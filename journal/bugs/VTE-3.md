@@ -11,3 +11,5 @@
 **Test.** That audit, and the tester's script.
 
 **Cost.** A backup of 0.4.0 still has RUP-1.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

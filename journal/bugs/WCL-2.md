@@ -13,3 +13,5 @@
 **Cost.** If `include` names a span, an abandoned long poll is a miss unless `exclude` has its path.
 
 **Not covered.** A name that looks like a path or a gRPC method, such as `Cart/Watch`, is taken for one. Callers still cannot judge a late answer under a filter of names: a program may give any name to any request's span, and nothing in the answer shows it. To judge those answers brings back [UCL-5](UCL-5.md).
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -12,3 +12,5 @@
 
 **Cost and limits.** A rollback still passes over a failed `scale`, as the manual says. It also passes over a change of `replicas` that has not failed, as when `--wait` has only timed out.
 The server cannot tell that script from a user who adds replicas to a bad program and then gives it up.
+
+**A later attempt** refused such a rollback without `--to` (f04cac66). It needed a less strict test, and was undone.

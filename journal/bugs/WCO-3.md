@@ -14,3 +14,5 @@ An old replica on a host that its own file rules out is moved. A canary that has
 **Cost.** In cluster version 1 the ledger keeps its old check, so an old replica waits for a host that suits both files.
 
 **Left open.** By reading, a canary that fits nowhere holds up the old replicas that queue behind it, until it is placed or rolled back.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

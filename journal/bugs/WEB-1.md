@@ -22,4 +22,9 @@ A window lists only the targets that held throughout it, and the page read an em
 
 ## State
 
-**The remainder is open,** judged by reading. No later record closes what is left. It is in the [known issues](../../docs/known-issues.md).
+**The remainder is open.** A merged window does not say which targets held together. Take requests of 10, 30 and 70 ms under each of two promises.
+With p99 under 20 ms and p99.9 under 60, and then p90 under 20 and p95 under 60, four miss. With both 20 ms targets first and both 60 ms targets after, three miss. The two give the same `Summary`, so an exact count needs a new stored field.
+
+Adding up any two targets whose counts make the whole was rejected. Requests with unknown times could then be counted twice under a promise that never changed.
+
+`misses_add_up_when_a_promise_with_several_targets_changes_its_quantiles` is expected to fail. It is in the [known issues](../../docs/known-issues.md).

@@ -19,3 +19,7 @@ A replica of a proven version that has been up for longer than its probation nee
 ## Test
 
 `a_server_that_has_just_started_knows_nothing_and_then_the_true_state`.
+
+## Later
+
+Since [K15](K15.md), a restarted server knows of earlier breaches.

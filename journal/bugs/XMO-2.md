@@ -13,3 +13,5 @@
 **Cost and limits.** A program that takes the port from a replica that has not been asked to stop still passes for the job's own. Without cgroups, so does one that takes it after a crash while the agent is down. A daemon that first listens after SIGTERM counts as a stranger.
 
 **Rejected.** Noting nothing on hosts with cgroups. A replica can have a service manager start its daemon outside the cgroup, and that would block its successor.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -9,3 +9,5 @@
 **Fix.** None in the program. The manual already had relays upgraded before hosts, and now gives this reason. There is no expected failure, since it needs a second build.
 
 **Ruled out.** Believing a relay that says it is old. Any relay could say so, and end a host's tasks.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Test.** `a_folder_is_known_by_its_birth_and_only_failing_that_by_its_inode` in `volumes/origin.rs`.
 
 **Left.** A copy of a disk block by block keeps birth times too. Without birth times, a copy with the same inode is missed, and so is any copy on overlay or FUSE.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

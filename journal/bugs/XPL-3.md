@@ -11,3 +11,5 @@
 **Tests.** `turns::time_that_was_waited_between_outages_is_not_waited_again_from_cluster_version_2`.
 
 **Cost and limits.** The old rule holds until every server has been upgraded.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left. `status` does not say that a deploy is waiting after an outage of the servers.

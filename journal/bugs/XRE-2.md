@@ -11,3 +11,5 @@
 **Test.** `small_jobs_lose_their_newest_tasks_but_no_bystander` in the agent's `disk.rs`.
 
 **Cost.** An evicted task still returns at once, and may be evicted many times before its turn. Such jobs take longer than under 0.4.0, which let them eat the reserve.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

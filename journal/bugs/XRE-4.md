@@ -9,3 +9,5 @@
 **Fix.** None in the program. The manual says to drain a host before it goes back. There is no expected failure, since it needs a second build.
 
 **Ruled out.** Marking the best-effort address with a priority of 0, which 0.4.0 would tell apart. By reading, it would then delete that address as unused. For one address, see [XRE-1](XRE-1.md).
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -11,3 +11,5 @@
 **Test.** `pipelines::reverting_a_change_that_failed_in_a_run_by_hand_resumes_unless_values_were_set`.
 
 **Cost and limits.** If the trial used `--set`, a revert still resumes nothing. The servers see only the resulting specification, and so cannot tell it from a backfill.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

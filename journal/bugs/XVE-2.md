@@ -12,3 +12,5 @@
 
 **Cost and limits.** If a version mends such crashes, and the next brings them back within that minute, it is not rolled back.
 A deploy is still rolled back if it follows the job's first start, a `restart` or a rollback before any replica has exited.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -10,4 +10,8 @@
 
 **Test.** `rollbacks::an_automatic_rollback_does_not_depend_on_a_replica_that_failed_its_scale`. It checks the count and the rollback's end, but its fourth replica could run the old program.
 
-**Cost and limits.** WCO-4 is open again for a raised count. A manual `rollback` after an automatic one that has itself failed is not refused.
+**What was left.** Once an automatic rollback had itself failed, a manual one went a version further back. If it then recovered, `wait` called the deploy a success.
+A job kept only its latest failure, and the rollback's own displaced the deploy's. `Job::rolled_back_failure` now reads the history.
+`rollbacks::an_automatic_rollback_that_has_failed_still_counts_as_the_deploys_undoing` was seen to fail without that.
+
+**Cost.** Going further back after a failed rollback takes `--to`, which the refusal names.

@@ -1,11 +1,13 @@
 # YPL-2: `wait` exits with 4 after a user's successful rollback
 
-**Found by** a model tester. It is open, and 0.4.0 has it too.
+**Found by** a model tester. 0.4.0 has it too.
 
 **How it shows.** A file with more `replicas` fails. `rollback --wait` exits with 0, and a later `wait` with 4.
 
-**Cause.** `Awaited::latest` takes a user's rollback for an automatic one.
+**Cause.** `Job::undone_failure` took a user's rollback for an automatic one. The job's `rollout` in the API stayed `failed` for the same reason.
 
-**What a fix needs.** To tell the two apart, perhaps by the `by` of the last note, if every user's rollback has one. No fix has been tried.
+**Fix.** A rollback is automatic only if its note names no token. Every client's write names one.
 
-**Test.** `tests/known-bugs/moves/ypl-2-wait-fails-after-a-manual-rollback.py`, which is expected to fail.
+**Test.** `rollbacks::a_clients_rollback_of_a_failed_version_is_the_latest_work`, seen to fail without the fix.
+
+**Cost.** After a user's rollback, the failed version's evidence is in `history`, and no longer in `status`.

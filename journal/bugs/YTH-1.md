@@ -13,3 +13,5 @@
 **Cost.** A job with very uneven gaps loses its rhythm in a long one, and then waits as a new job does.
 
 **Left.** In a breach that begins before the next burst is overdue, the job is held to a share of its start-up's speed.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -15,3 +15,5 @@
 **Not covered.** A chunked answer that hangs looks like a quiet stream. So does a gRPC call once its first message has begun.
 
 **The opposite mistake,** found by reading beside it: routers lacked the fix of [CLT-3](CLT-3.md). A call had failed if its replica's timer beat its caller's to a deadline within the target. They now share the hosts' rule, which `a_call_that_its_replica_ends_at_a_short_deadline_is_one_that_its_caller_left` tests.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

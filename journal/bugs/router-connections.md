@@ -16,3 +16,5 @@ So a large upload gets a connection of its own, which works only if its length i
 **Tests.** `sharing.rs`, `failures.rs`, `declined.rs` and `passing.rs`, in `router/tests/calls`.
 
 **The collapse** was not seen again whole. A pause of 0.7 s in the benchmark's one router, which makes 12% of a run late by itself, made 22% and 37% late with up to 15,000 descriptors. With the fix it made 14% and 15% late, with up to 7,100.
+
+**Still open.** The [known issues](../../docs/known-issues.md) list what is left.

@@ -191,6 +191,8 @@ def a_later_token_that_survives(h: History) -> None:
 @forgery("endpoints", "endpoints")
 def a_replica_unlisted_on_a_host_that_is_heard(h: History) -> None:
     def calm(x: Json) -> bool:
+        if any(c["node"][0] == "r" and c["what"] == "slow" and c["o0"] < x["t0"] < c["o1"] + 5 for c in h["cond"]):
+            return False
         return not any(c["node"][0] == "w" and c["o0"] - 1 < x["t0"] < c["o1"] + 45 * (c["what"] in ("reboot", "unheard")) + 5 for c in h["cond"])
 
     middle(h["endpoints"], lambda x: len(x["tasks"]) == 3 and h["web"][0]["t0"] < x["t0"] < h["end"][0]["t"] and calm(x))["tasks"].popitem()
@@ -605,6 +607,29 @@ def a_dead_server_that_is_up(h: History) -> None:
         x["code"] = 0
 
 
+@forgery("members", "members")
+def a_command_that_always_fails(h: History) -> None:
+    for x in h["members"]:
+        x["code"] = 1
+
+
+@forgery("unanswered", "attempt")
+def a_write_that_hangs_on_a_slow_disk(h: History) -> None:
+    t = next(f for f in h["fault"] if f["name"] == "slow_disks")["t0"] + 0.1
+    next(a for a in h["attempt"] if a["method"] == "PUT").update(status=0, t0=t, t1=t + 6.5)
+
+
+@forgery("epochs", "epoch")
+def a_server_in_the_epoch_before_the_restore(h: History) -> None:
+    h["epoch"].append(dict(h["epoch"][0], t=h["restore_began"][0]["t"] + 0.01))
+
+
+@forgery("revocations", "events")
+def a_write_later_in_the_revocations_entry(h: History) -> None:
+    x, last = h["revoked"][0], h["events"][-1]["events"][-1]["sequence"]
+    rewrite_event(h, lambda e: e["sequence"] == last, kind="submitted", job="x-revoked", token=x["token"], index=x["index"])
+
+
 @forgery("discovery", "discovery")
 def a_proxy_that_lacks_a_replica(h: History) -> None:
     middle(h["discovery"], lambda x: x["traefik"])["traefik"].pop()
@@ -621,6 +646,12 @@ def a_stop_straight_after_an_outage(h: History) -> None:
     t = min(w["t1"] for w in h["write"] if w["status"] == 200 and w["t1"] > outage["t1"]) + 1
     h["endpoints"].append(dict(h["endpoints"][0], t0=t - 0.3, t1=t - 0.2, tasks={"0": "w1"}))
     rewrite_event(h, lambda e: e["kind"] == "budget", kind="stopping", time=t, job="web", task=0, token=None, reason="it runs another version")
+
+
+@forgery("backoff", "events", "endpoints")
+def a_stop_by_an_apply_straight_after_an_outage(h: History) -> None:
+    a_stop_straight_after_an_outage(h)
+    rewrite_event(h, lambda e: e["kind"] == "stopping" and e["task"] == 0, token="admin")
 
 
 @forgery("turns", "events", "store_endpoints", "store_size")
@@ -644,6 +675,45 @@ def a_slow_enrolment_with_one_server_down(h: History) -> None:
     t = h["end"][0]["t"]
     h["enrolment"].append(dict(host="w1", t0=t, t1=t + 4.5, done=True))
     h["cond"].append(dict(node="s1", what="down", o0=t, t0=t, t1=t + 4, o1=t + 4))
+
+
+def behind_slow_relays(h: History, t0: float, t1: float, reads: dict[float, int | None]) -> None:
+    """Leaves that as the only fault, and those as the only reads of the hosts, each with one age for all."""
+    h["cond"] = [dict(node="r1", what="slow", o0=t0, t0=t0, t1=t1, o1=t1)]
+    h["hosts"] = [dict(t0=t, t1=t, hosts={host: [{}, {}, age, ""] for host in h["run"][0]["hosts"]}) for t, age in reads.items()]
+
+
+def only_list(h: History) -> Json:
+    """Drops all lists of endpoints but an early, whole one."""
+    x = next(x for x in h["endpoints"] if x["t0"] > h["web"][0]["t0"] + 1 and len(x["tasks"]) == 3)
+    h["endpoints"], h["store_endpoints"] = [x], []
+    return x
+
+
+@forgery("endpoints", "endpoints")
+def a_replica_unlisted_while_no_host_is_measured(h: History) -> None:
+    x = only_list(h)
+    t = x["t1"] + 0.1
+    h["endpoints"].append(dict(x, t0=t, t1=t, tasks=dict(list(x["tasks"].items())[1:])))
+    behind_slow_relays(h, t - 3, t + 3, {t: None})
+
+
+def list_a_dead_straggler(h: History, healed: float, ages: list[int | None]) -> None:
+    x = only_list(h)
+    t, (task, host) = x["t0"], next(iter(x["tasks"].items()))
+    h["proc"] = [dict(p, pid=0, t=t - 20) for p in h["proc"] if p["task"] == int(task)]
+    behind_slow_relays(h, t - 12, t - healed, {t - 8: 4000} | {t - 0.1 * i: age for i, age in enumerate(ages, 1)})
+    h["cond"].append(dict(node=host, what="reboot", o0=t - 12, t0=t - 12, t1=t - 9, o1=t - 9))
+
+
+@forgery("live_endpoints", "endpoints")
+def a_dead_replica_listed_over_7_s_after_a_shared_silence(h: History) -> None:
+    list_a_dead_straggler(h, 7.1, [None, None])
+
+
+@forgery("live_endpoints", "endpoints")
+def a_dead_replica_listed_though_one_server_measures_its_host(h: History) -> None:
+    list_a_dead_straggler(h, 6.9, [None, 500])
 
 
 def prove(history: History, results: list[Result]) -> list[str]:

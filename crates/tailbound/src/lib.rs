@@ -118,9 +118,10 @@ fn run(command: Command, json: bool) -> anyhow::Result<ExitCode> {
         Command::Dev(options) => Ok(conclude(block_on(dev::run(options)), json)),
         Command::Files(command) => Ok(conclude(files::run(command), json)),
         Command::Client(command) => Ok(conclude(block_on(cli::run(command)), json)),
-        Command::Exec(command) => {
-            Ok(block_on(command.run()).unwrap_or_else(|failure| conclude(Err(failure), json)))
-        }
+        Command::Exec(command) => Ok(match block_on(command.run()) {
+            Ok(code) if terminal::lost_output().is_none() => code,
+            outcome => conclude(outcome.map(drop), json),
+        }),
         Command::Doctor(options) => Ok(conclude(block_on(doctor::run(options)), json)),
         Command::Completions { shell } => Ok(conclude(print_completions(shell), json)),
         Command::Server(command) => {

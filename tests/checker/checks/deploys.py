@@ -100,6 +100,14 @@ def endpoints(r: Record, bad: Report) -> Evidence:
             abs(y["t0"] - x["t0"]) < 2 and (y["hosts"][host][2] or 0) > 3000 for y in r.h["hosts"]
         ):
             return "its host's reports were held up in slow relays"
+        reads = [y["hosts"] for y in r.h["hosts"] if x["t0"] - 2 < y["t0"] < x["t1"] + 1]  # a server that has had no measurement shows no age
+        if (
+            all(y[host][2] is None for y in reads)
+            and any(2 * sum(age is None for _, _, age, _ in y.values()) < len(y) for y in reads)
+            and r.during(r.run["relays"], ("slow",), x["t0"] - 2, x["t0"] - 2)
+            and not r.during(x["via"], ("down",), x["t0"] - 2, x["t1"])
+        ):
+            return "slow relays had brought a new server most hosts' measurements, but none of its host"
         return gone(host, x)
 
     for x in r.h["endpoints"]:
@@ -145,6 +153,21 @@ def withdrawal(r: Record, bad: Report) -> Evidence:
     return n, f"{n} lists read over 3 s into a host's own silence"
 
 
+def straggles(r: Record, host: str, x: Json) -> bool:
+    """Whether a host that booted behind slow relays is still unheard, within 7 s of a silence that half of the fleet shared."""
+
+    def shared(y: Json) -> bool:  # a server that has just started shows no ages, which proves no silence
+        return 2 * sum((age or 0) > 3000 for _, _, age, _ in y["hosts"].values()) >= len(y["hosts"])
+
+    ages = [y["hosts"][host][2] for y in r.h["hosts"] if x["t0"] - 1 < y["t1"] < x["t1"]]
+    if not ages or any(age is not None and age <= 3000 for age in ages):
+        return False
+    return any(
+        r.during(host, ("reboot",), c["o0"], c["o1"]) and any(c["o0"] < y["t0"] < c["o1"] and shared(y) for y in r.h["hosts"])
+        for c in r.during(r.run["relays"], ("slow",), x["t0"] - 7, x["t1"])
+    )
+
+
 @promise("an endpoint has a process", 100)
 def live_endpoints(r: Record, bad: Report) -> Evidence:
     lives, n = defaultdict(list), 0
@@ -155,7 +178,7 @@ def live_endpoints(r: Record, bad: Report) -> Evidence:
             n += 1
             if any(p["t"] - 1 < x["t1"] and x["t0"] < p["last"] + 3.2 for p in lives[int(task)]) or not lives[int(task)]:
                 continue  # 3 s to learn of a death
-            if not r.during(host, (*SILENT, *AGENT), x["t0"] - 4, x["t1"]):
+            if not r.during(host, (*SILENT, *AGENT), x["t0"] - 4, x["t1"]) and not straggles(r, host, x):
                 bad(f"{x['via']} lists task {task} on {host}, which has no process {r.at(x['t0'])}")
     return n, f"{n} endpoints compared with the kernel's processes, on hosts that are heard"
 
@@ -233,7 +256,7 @@ def backoff(r: Record, bad: Report) -> Evidence:
     """An outage is a gap between acknowledged writes in which a majority was down or cut off."""
     servers = r.run["servers"]
     outages = [(t0, t1) for t0, t1 in r.outages(3) if len({c["node"] for c in r.during(servers, ("down", "cut_off"), t0, t1)}) > len(servers) // 2]
-    stops = [e for e in r.by_job["web"] + r.by_job["x-store"] if e["kind"] == "stopping" and not e.get("token")]
+    stops = [e for e in r.by_job["web"] + r.by_job["x-store"] if e["kind"] == "stopping"]
     lists = r.h["endpoints"] + r.h["store_endpoints"]
     for t0, t1 in outages:
         for e in stops:

@@ -130,6 +130,7 @@ class Drills(AnswerClients):
         for s in c.servers:
             c.kill(s)
         self.log("restore_began", t=now())
+        c.epochs.clear()  # so that an answer in the old epoch is recorded
         first = c.servers[-1]
         shutil.rmtree(c.nodes[first].data)
 
@@ -172,6 +173,7 @@ class Drills(AnswerClients):
             c.kill(s)
         done = c.inside(survivor, c.bin, "server", "--recover", *c.flags(survivor), check=False)
         said("--recover runs", 0, done.returncode and done.stderr)
+        c.epochs.clear()
         said("the cluster is whole after --recover", True, rejoin(survivor, c.token))
         said("the survivor's last token works", 200, self.get("/v1/cluster", 10, token=newest)[0])
         self.use_secret("k", "sEcReT-before-recover", "after --recover, a task gets the survivor's secret")

@@ -38,8 +38,15 @@ class RouterClients(TaskClients):
     def reused_port(self, faults: Faults) -> None:
         """While a caller's host is cut off, the job that it calls is stopped, and another takes that job's port."""
 
+        def admits(host: str) -> bool:  # a spike among the faults bars a host for 15 minutes
+            status, plan, _ = self.attempt("rule", "POST", "/v1/jobs/r-first/plan", self.callee(host=host))
+            return status == 200 and not plan.get("refusal")
+
+        host = until(lambda: next(filter(admits, [*self.c.workers, "d2", "d3"]), None), 20)
+        assert host, "no host admits a new promise"
+
         def serve(name: str) -> str:
-            self.surely(lambda: self.put("late", name, self.callee(host="w2") | dict(ports={"http": 9100}, ready={"tcp": True, "port": "http"})), 20)
+            self.surely(lambda: self.put("late", name, self.callee(host=host) | dict(ports={"http": 9100}, ready={"tcp": True, "port": "http"})), 20)
             return str(until(lambda: self.get(f"/v1/jobs/{name}/endpoints")[1]["endpoints"], 20)[0]["address"])
 
         first = serve("r-first")

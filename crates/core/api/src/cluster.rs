@@ -112,6 +112,9 @@ bodies! {
         pub throttled: Vec<Throttled>,
         /// The latest refusals, newest first.
         pub refusals: Vec<Event>,
+        /// Which events could not be searched for those, if any.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub skipped_events: Option<String>,
     }
 
     /// Hosts by condition. A host may be in several.

@@ -52,8 +52,8 @@ bodies! {
         /// Its latest promise, as a sentence.
         pub promise: String,
         /// Whether the requests that were counted, taken together, met every target. It is absent
-        /// if that turns on the `unread` ones, or on those that `unreachable_seconds` would have had.
-        /// It is false if its `callers` saw a target missed.
+        /// if that turns on the `unread` ones, or on those that `unreachable_seconds` would have had,
+        /// or if its callers' misses are `diluted`. It is false if its `callers` saw a target missed.
         pub kept: Option<bool>,
         /// All requests.
         pub requests: u64,
@@ -101,6 +101,10 @@ bodies! {
         pub failed: u64,
         /// The misses that `targets` leaves out, since one calling host had them and the others did not.
         pub disputed: u64,
+        /// Whether a target is met only thanks to calls that its hosts did not count, such as those that a
+        /// span's name leaves out. Every share of good requests is then an upper bound.
+        #[serde(default)]
+        pub diluted: bool,
         /// The share of its routers' time that was reported.
         pub coverage: f64,
         /// A request is late if it is over a target by more than the network's usual round trip.

@@ -117,6 +117,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "FRE-3"]
+    fn moves_that_were_answered_at_once_do_not_slow_the_next_search() {
+        let mut backoff = Backoff::default();
+        let dials = [0, 1200, 2000, 4100, 9000].map(|ms| START + Duration::from_millis(ms));
+        for dial in dials {
+            assert!(backoff.due() <= dial);
+            backoff.handle_dial(dial, 0.0);
+            backoff.handle_reached(dial);
+            backoff.handle_over(dial);
+        }
+        assert!(backoff.due() <= dials[4] + 2 * HEAD_START, "FRE-3");
+    }
+
+    #[test]
     fn ten_dead_relays_are_passed_within_half_a_second() {
         let times = dials(1.0, Backoff::handle_over);
         assert!(times[10] < Duration::from_millis(500) && times.len() < 100, "{times:?}");

@@ -8,23 +8,21 @@ use crate::{
     tree::{Entry, Node, Value},
 };
 
-/// Released job files may have variables with these names, which became fields later.
-const COMMON_VARIABLES: [&str; 3] = ["files", "fetch", "after"];
-
 /// The schema calls these text. A time that lacks its unit is no valid field, but is a valid port.
 const TIMES: [&str; 3] = ["timeout", "warmup", "stop_timeout"];
 
 /// Refuses an entry of a section that would be valid as a field of the job, a variable that is named like one,
 /// or a port that is named like a numeric one, unless its name is in quotes.
 /// A wrong entry of the other sections does not go unnoticed.
-/// `root` must be a valid job, so it has its `name`, and any other is an entry. `team` is a common label.
+/// `root` must be a valid job, so it has its `name`, and any other is an entry.
+/// `team` is a common label, and a job that requires it by mistake is told that no host has it.
 pub(crate) fn check(root: &Node, text: &str) -> Result<(), Error> {
     let Value::Table(job) = &root.value else { return Ok(()) };
     let is_stray = |section: &Entry, entry: &Entry| {
         let written = &text[entry.key_span.clone()];
-        let is_variable = section.key == "env" && COMMON_VARIABLES.contains(&written);
         let is_own = section.key == "canary" && fields::CANARY.iter().any(|it| it.name == written);
-        !(matches!(written, "name" | "team") || is_variable || is_own)
+        let is_label = section.key == "require" && written == "team";
+        !(written == "name" || is_own || is_label)
             && fields::JOB.iter().any(|field| field.name == written)
             && {
                 let others = job.iter().filter(|field| field.key != entry.key);

@@ -120,9 +120,14 @@ impl Filled {
     ) -> Result<(), Error> {
         match &mut node.value {
             Value::List(items) => items.iter_mut().try_for_each(|it| self.fill(it, values, own)),
-            Value::Table(entries) => {
-                entries.iter_mut().try_for_each(|it| self.fill(&mut it.node, values, own))
-            }
+            Value::Table(entries) => entries.iter_mut().try_for_each(|entry| {
+                match values.keys().find(|name| entry.key.contains(&format!("${{{name}}}"))) {
+                    Some(name) => Err(entry.key_error(format!(
+                        "--set fills in values and not keys; write this key without ${{{name}}}"
+                    ))),
+                    None => self.fill(&mut entry.node, values, own),
+                }
+            }),
             Value::Text(text) if text.contains("${") => {
                 let text = std::mem::take(text);
                 node.value = Value::Text(self.fill_text(&text, node, values, own)?);

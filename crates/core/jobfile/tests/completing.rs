@@ -185,3 +185,11 @@ fn a_missing_variable_is_named_though_a_key_or_a_comment_has_its_name() {
         with(script).unwrap();
     }
 }
+
+#[test]
+fn a_key_is_refused_if_it_has_a_variable_that_is_set() {
+    let fields = "command = ['serve', '${E}.conf']\nfiles = { '${E}.conf' = { text = 'a' } }";
+    let error = read(fields, &[("E", "prod")]).unwrap_err();
+    assert!(error.message.contains("write this key without ${E}"), "{error}");
+    read(&fields.replace("{ '${E}", "{ 'app"), &[("E", "prod")]).unwrap();
+}

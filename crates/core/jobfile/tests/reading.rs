@@ -431,3 +431,34 @@ fn a_canary_section_has_replicas_of_its_own() {
     assert_eq!((spec.shape.count(), spec.canary.unwrap().replicas), (4, 2));
     assert_eq!(with(&format!("{text}cpu = 2")).unwrap_err().field, "canary.cpu");
 }
+
+#[test]
+fn an_order_or_a_team_below_a_section_is_an_entry_only_in_quotes() {
+    for (section, key) in [
+        ("env", "after"),
+        ("env", "team"),
+        ("env", "files"),
+        ("env", "fetch"),
+        ("secrets", "after"),
+        ("secrets", "team"),
+        ("require", "after"),
+    ] {
+        let read = |lines: String| {
+            tailbound_jobfile::parse(format!(
+                "name = 'load'\ncommand = ['true']\ntasks = 1\n{lines}"
+            ))
+        };
+        let error = read(format!("[{section}]\n{key} = 'pay'")).unwrap_err().to_string();
+        assert!(error.contains(&format!("write \"{key}\" in quotes")), "{error}");
+        let job = read(format!("[{section}]\n\"{key}\" = 'pay'")).unwrap();
+        assert_eq!(tailbound_jobfile::to_json(&job)[section][key], "pay");
+        assert_eq!(read(format!("{section}.{key} = 'pay'")).unwrap(), job);
+        assert_eq!(read(format!("{section} = {{ {key} = 'pay' }}")).unwrap(), job);
+    }
+}
+
+#[test]
+fn a_team_below_require_is_a_label() {
+    let job = tailbound_jobfile::parse("name = 'a'\ncommand = ['true']\n[require]\nteam = 'pay'");
+    assert_eq!(tailbound_jobfile::to_json(&job.unwrap())["require"]["team"], "pay");
+}

@@ -53,6 +53,11 @@ impl Ledger {
         self.access.tokens = OrdMap::unit(hash, token);
     }
 
+    /// Adds an API token to a ledger that is being restored.
+    pub fn grant_token(&mut self, hash: [u8; 32], token: Token) {
+        self.access.tokens.insert(hash, token);
+    }
+
     /// Changes how many servers a restored backup is meant to have.
     pub fn expect_servers(&mut self, count: std::num::NonZeroU32) {
         self.access.servers = Some(count);

@@ -81,7 +81,7 @@ impl Ledger {
 
     /// The same for a `task` that is there already. If an earlier release gave it its secrets on a host
     /// without root, to stop it would take none of them back.
-    pub(crate) fn missing_label_for<'a>(
+    pub fn missing_label_for<'a>(
         &self,
         task: Option<&Task>,
         host: &Host,

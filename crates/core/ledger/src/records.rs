@@ -178,6 +178,17 @@ impl Ledger {
         gone.filter_map(|(name, _)| Some(self.records.read(name.as_str())?.job))
     }
 
+    /// The team's jobs that have only a record, without those in which `text` is nowhere.
+    pub(crate) fn recorded_with(&self, team: &str, text: &str) -> impl Iterator<Item = Job> {
+        let finder = memchr::memmem::Finder::new(text);
+        let found = self.records.by_name.iter().filter(move |(name, (_, encoded))| {
+            name.team() == team
+                && finder.find(encoded).is_some()
+                && !self.job_ids.contains_key(*name)
+        });
+        found.filter_map(|(name, _)| self.recorded(name))
+    }
+
     /// Writes the record of a job that has ended, or has been stopped since.
     pub(crate) fn archive(&mut self, id: JobId) {
         let job = &*self.jobs[&id];

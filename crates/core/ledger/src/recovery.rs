@@ -183,7 +183,7 @@ impl Ledger {
         if let Lists::Awaited { suspended, .. } = &mut self.recovery.lists {
             suspended.extend(self.access.tokens.keys().copied());
         }
-        self.access.tokens.insert(hash, admin);
+        self.grant_token(hash, admin);
     }
 
     /// Ends their suspension in a ledger that is being restored.

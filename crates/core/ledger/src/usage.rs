@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{DEFAULT_TEAM, JobId, Memory, Millicores, Resources, UnixMillis};
 use tailbound_wire::CpuTime;
 
-use crate::{HostId, Job, Ledger, Stamp, Standing, Task, Team};
+use crate::{EventKind, HostId, Job, Ledger, Stamp, Standing, Task, Team, Topic};
 
 const MINUTE: u64 = 60_000;
 const HOUR: u64 = 60 * MINUTE;
@@ -143,7 +143,23 @@ impl Ledger {
 
     /// The time from which the team's use is known, unless all of it is. A new meter's first reading is at time 0.
     pub fn use_known_from(&self, team: &Team) -> Option<UnixMillis> {
-        team.meter.readings.first().map(|(at, _)| *at).filter(|at| at.0 > 0)
+        team.meter
+            .readings
+            .first()
+            .map(|(at, _)| *at)
+            .filter(|at| at.0 > 0)
+            .max(self.unmetered_until(team))
+    }
+
+    /// Release 0.4.0 did not date the data that it converted, all of which was the default team's. A
+    /// reservation from before any meter's first reading shows that earlier use is missing.
+    fn unmetered_until(&self, team: &Team) -> Option<UnixMillis> {
+        self.team(DEFAULT_TEAM).ok().filter(|it| std::ptr::eq(*it, team))?;
+        let first = |team: &Team| team.meter.readings.iter().map(|it| it.0).find(|at| at.0 > 0);
+        let began = self.teams_ever().filter_map(|it| first(it.1)).fold(self.stamp.wall, Ord::min);
+        let kind = EventKind::Reserved;
+        let oldest = self.events_about(&[Topic::Kind(kind)], 0, |it| it.kind == kind).next()?;
+        (oldest.time < began).then_some(began)
     }
 
     /// Notes that nothing is known of earlier use, in a ledger of a release that had no teams or meters.
@@ -252,5 +268,18 @@ impl Ledger {
             let held = &mut self.meter_of(id).best_effort;
             *held = *held - before + now;
         }
+    }
+}
+
+#[test]
+fn use_is_unknown_before_the_first_reading_if_a_task_was_placed_before_it() {
+    let (early, first) = (UnixMillis(DAY), UnixMillis(2 * DAY));
+    for (placed, known_from) in [(early, Some(first)), (first, None)] {
+        let mut ledger = Ledger::default();
+        ledger.stamp.wall = placed;
+        ledger.record(crate::Event::new(EventKind::Reserved));
+        ledger.team_mut(DEFAULT_TEAM).meter.advance(0, first);
+        ledger.stamp.wall = UnixMillis(3 * DAY);
+        assert_eq!(ledger.use_known_from(ledger.team(DEFAULT_TEAM).unwrap()), known_from);
     }
 }

@@ -98,13 +98,25 @@ impl Job {
     }
 
     /// The version that failed and the good one that was put back, if that is the job's newest change.
-    pub fn undone_failure(&self) -> Option<(&FailedVersion, &Release)> {
+    /// That rollback may have failed too.
+    pub fn rolled_back_failure(&self) -> Option<(u32, &Release)> {
         let Release { version, revision, spec, .. } = &self.current;
-        let failed = self.failed_version.as_deref().filter(|it| it.version + 1 == *version);
+        let failed = self.failure_of(version - 1).map(|_| version - 1);
         let failed = failed.filter(|_| self.cause().is_none_or(|it| it == Cause::Rollback));
         let restored = self.notes.last().and_then(|note| note.restores);
         let is_back = |it: &Release| it.spec == *spec || restored == Some(it.version);
         failed.zip(self.stable().filter(|it| is_back(it) && it.revision == *revision))
+    }
+
+    /// The version that failed, if no client asked for that rollback.
+    pub fn undone_version(&self) -> Option<u32> {
+        let is_automatic = self.notes.last().is_none_or(|note| note.by.is_none());
+        self.rolled_back_failure().filter(|_| is_automatic).map(|(failed, _)| failed)
+    }
+
+    /// Its failure, unless the rollback has had one since.
+    pub fn undone_failure(&self) -> Option<&FailedVersion> {
+        self.failed_version.as_deref().filter(|it| Some(it.version) == self.undone_version())
     }
 
     /// The latest version whose program `task` runs.

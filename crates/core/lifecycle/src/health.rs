@@ -111,6 +111,8 @@ pub struct Health {
     ever_ready: bool,
     /// When the first `ready` probe went out that no good answer has followed.
     asked: Option<Mono>,
+    /// The same for the `live` check, once that has passed.
+    silent_since: Option<Mono>,
     death: Option<String>,
     /// Why it is not ready, and when that may next be replaced.
     unready: Option<String>,
@@ -132,19 +134,36 @@ impl Health {
             ready,
             ever_ready: ready,
             asked: None,
+            silent_since: None,
             death: None,
             unready: None,
             reason_due: started + USUAL_START,
         }
     }
 
+    /// An earlier agent saw the `live` check pass. The task may have hung at any time since it `started`.
+    pub fn resume_liveness(&mut self, started: Mono) {
+        if let Some(schedule) = &mut self.liveness {
+            (schedule.has_passed, self.silent_since) = (true, Some(started));
+        }
+    }
+
+    pub fn was_live(&self) -> bool {
+        self.liveness.as_ref().is_some_and(|it| it.has_passed)
+    }
+
+    pub fn silent_since(&self) -> Option<Mono> {
+        self.silent_since
+    }
+
     pub fn is_ready(&self) -> bool {
         self.ready
     }
 
-    /// If it counts as ready though its check may be failing, since when.
+    /// If it counts as ready though a check may be failing, since when.
     pub fn unconfirmed_since(&self) -> Option<Mono> {
-        self.asked.filter(|_| self.ready && self.readiness.is_some())
+        let asked = self.asked.filter(|_| self.readiness.is_some());
+        asked.into_iter().chain(self.silent_since).min().filter(|_| self.ready)
     }
 
     pub fn has_checks(&self) -> bool {
@@ -180,6 +199,9 @@ impl Health {
         let ready = self.readiness.as_mut().and_then(|schedule| schedule.take_due(now));
         let live = self.liveness.as_mut().and_then(|schedule| schedule.take_due(now));
         self.asked = self.asked.or(ready.as_ref().map(|_| now));
+        if live.is_some() && self.was_live() {
+            self.silent_since.get_or_insert(now);
+        }
         self.excused = throttled || (self.excused && live.is_none());
         let ready = ready.map(|check| (Purpose::Ready, check));
         ready.into_iter().chain(live.map(|check| (Purpose::Live, check))).collect()
@@ -212,6 +234,7 @@ impl Health {
                     let (last, failures) = (schedule.describe(reply), schedule.failures);
                     self.death = Some(format!("failed its `live` check {failures} times: {last}"));
                 }
+                self.silent_since.take_if(|_| schedule.failures == 0);
             }
             _ => {}
         }

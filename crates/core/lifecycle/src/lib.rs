@@ -69,6 +69,9 @@ pub struct Memo {
     /// The latest SIGTERM to its present launch. Set after the signal: an agent that dies in between
     /// leaves the next to repeat it, which is better than never sending it.
     pub asked: Option<Asked>,
+    /// Whether its present launch has passed its `live` check, which ends the grace of a start-up.
+    #[serde(default)]
+    pub was_live: bool,
 }
 
 impl Memo {

@@ -44,7 +44,11 @@ pub struct Task {
     pub is_held: bool,
     /// Whether it is a replica whose latest exit came after a useful life.
     pub has_lasted: bool,
-    /// How many such exits in a row were failures.
+    /// Whether that life was as long, if the time for which it hung is counted too.
+    ran_long: bool,
+    /// Since when its present launch gave no answer, if it has failed its `live` check.
+    hung_since: Option<Mono>,
+    /// How many long runs in a row ended in a failure.
     pub late_crashes: u8,
     /// Since when it has waited for room, and why, once that is worth telling.
     wait: Option<(Mono, Option<&'static str>)>,
@@ -84,7 +88,14 @@ enum Stage {
 impl Task {
     pub fn new(id: TaskId, assignment: TaskAssignment) -> Self {
         let lacks_room = matches!(assignment.desired, Desired::Standby | Desired::Recalled);
-        let memo = Memo { assignment, attempt: 0, ready: false, verdict: None, asked: None };
+        let memo = Memo {
+            assignment,
+            attempt: 0,
+            ready: false,
+            verdict: None,
+            asked: None,
+            was_live: false,
+        };
         let stage = Stage::Waiting { due: Mono(0), shown: None };
         Self { listed: true, lacks_room, stage, ..Self::adopted(id, memo) }
     }
@@ -101,6 +112,8 @@ impl Task {
             lacks_room: false,
             is_held: false,
             has_lasted: false,
+            ran_long: false,
+            hung_since: None,
             late_crashes: 0,
             wait: None,
             stage,
@@ -285,8 +298,9 @@ impl Task {
         if self.awaits_exit() {
             // A process that hangs takes its whole `stop_timeout` to end, which is no life.
             let ended = self.memo.asked.map_or(ended, |asked| ended.min(asked.at));
-            self.has_lasted =
-                self.replica_process().is_some_and(|it| ended >= it.started + USEFUL_LIFE);
+            let useful = self.replica_process().map(|it| it.started + USEFUL_LIFE);
+            self.ran_long = useful.is_some_and(|at| ended >= at);
+            self.has_lasted = self.ran_long && self.hung_since.is_none_or(|at| Some(at) >= useful);
         }
     }
 
@@ -309,7 +323,7 @@ impl Task {
     pub fn begin_launch(&mut self, now: Mono) {
         self.reached = Reached::default();
         self.memo.attempt += 1;
-        self.memo.asked = None;
+        (self.memo.asked, self.memo.was_live, self.hung_since) = (None, false, None);
         self.stage = Stage::Launching { since: now };
     }
 
@@ -425,7 +439,10 @@ impl Task {
             // The last agent was stopping it, and did not get as far as SIGTERM.
             Stage::Exiting(Exiting::stop(now, process, assignment, drain_delay))
         } else {
-            let health = Health::new(&assignment.template, process.started, self.memo.ready);
+            let mut health = Health::new(&assignment.template, process.started, self.memo.ready);
+            if self.memo.was_live {
+                health.resume_liveness(process.started);
+            }
             Stage::Running { process, health: Box::new(health) }
         };
     }
@@ -491,7 +508,7 @@ impl Task {
                 // Neither a host's fault nor a kill from outside says anything of the program.
                 Exit::Unseen | Exit::Hindered(_) => self.late_crashes,
                 _ if was_killed && !any_killed => self.late_crashes,
-                _ => self.late_crashes.saturating_add(self.has_lasted.into()),
+                _ => self.late_crashes.saturating_add(self.ran_long.into()),
             };
             let backoff = (FIRST_BACKOFF * (1 << self.crashes.min(8))).min(MAX_BACKOFF);
             self.crashes = self.crashes.saturating_add(1);
@@ -526,8 +543,9 @@ impl Task {
             actions.extend(
                 address.map(|check| (Purpose::Address, check)).into_iter().chain(probes).map(probe),
             );
-            self.memo.ready = health.is_ready();
+            (self.memo.ready, self.memo.was_live) = (health.is_ready(), health.was_live());
             if let Some(cause) = health.death() {
+                self.hung_since = health.silent_since();
                 self.memo.ready = false;
                 if self.memo.assignment.batch && !host.has_exited(self.id) {
                     // Its work is not done, even if it exits with 0 when asked to stop.

@@ -350,7 +350,7 @@ impl Planner {
         let parent = before.map_or(0, |job| job.current.version);
         let changes = before.map(|job| tailbound_jobfile::summarise_diff(job.spec(), spec));
         let changes: Arc<str> = changes.unwrap_or_default().into();
-        let check = survey.fleet.certificate_check.filter(|_| cause == Cause::Rollback);
+        let check = survey.fleet.certificate_check.filter(|_| cause != Cause::Submit);
         let unroutable = check.filter(|_| survey.ledger.cluster_version() >= 2).and_then(|check| {
             let now = survey.ledger.stamp().wall;
             survey.ledger.unusable_certificate(spec, |secret, host| check(secret, host, now))
@@ -496,14 +496,15 @@ fn rollback_target(job: &Job, to: Option<u32>) -> Result<&Release, String> {
     };
     let owed = job.stable().filter(|_| job.rollout == Rollout::Failed).filter(is_deploy_over);
     let previous = owed.or(job.previous_sound_program());
-    if let Some((failed, restored)) = job.undone_failure() {
+    if let Some((failed, restored)) = job.rolled_back_failure() {
         let further = previous.map_or("There is no earlier good version".into(), |it| {
             format!("To go further back, run `tailbound rollback {name} --to {}`", it.version)
         });
+        let fate = if job.rollout == Rollout::Failed { ", and has failed too" } else { "" };
         return Err(format!(
-            "{name} has been rolled back already: version {} failed, and version {} runs the program \
-             of version {} again. {further}",
-            failed.version, job.current.version, restored.version
+            "{name} has been rolled back already: version {failed} failed, and version {} runs the \
+             program of version {} again{fate}. {further}",
+            job.current.version, restored.version
         ));
     }
     // Early releases kept the version that a rollback had left, and no note of why a version came.

@@ -116,7 +116,15 @@ fn is_blank(part: &[u8]) -> bool {
 fn is_wide(part: &[u8]) -> bool {
     let starts = ["<path:", "{*", "*"].iter().any(|it| part.starts_with(it.as_bytes()));
     let ends = [":path}", "...}", "+"].iter().any(|it| part.ends_with(it.as_bytes()));
-    is_blank(part) && (starts || ends)
+    is_blank(part) && (starts || ends || takes_anything(split_blank(part).0))
+}
+
+/// Whether a blank's regular expression is `.*` or `.+`.
+fn takes_anything(blank: &[u8]) -> bool {
+    matches!(
+        blank,
+        [.., b':' | b' ', b'.', b'*' | b'+', b'}'] | [.., b'(', b'.', b'*' | b'+', b')']
+    )
 }
 
 /// Splits a blank from the text that follows it in its part, as in `{id}:cancel` or `:name.json`.
@@ -128,6 +136,7 @@ fn split_blank(part: &[u8]) -> (&[u8], &[u8]) {
     };
     let end = match part[0] {
         b'{' | b'<' => part.iter().position(&mut closes),
+        _ if takes_anything(part) => None,
         // A final `?` marks an optional blank. Any other begins a query, which no path has.
         _ => part[1..]
             .strip_suffix(b"?")
@@ -199,6 +208,14 @@ impl Patterns {
             Verdict::Unlisted if may_name(&self.include) => None,
             verdict => Some(verdict),
         }
+    }
+
+    /// Whether some request may have no verdict without its span.
+    pub fn may_name_spans(&self) -> bool {
+        let mut methods = METHODS.iter().flat_map(|it| str::from_utf8(it));
+        methods.any(|method| {
+            self.include.iter().chain(&self.exclude).any(|it| it.may_name_span(method))
+        })
     }
 
     /// Whether a request that was read at a port counts.
@@ -301,6 +318,19 @@ mod tests {
         for blank in ["<path:name>", "{name:path}", "{*name}", "{name...}", "*name", ":name+"] {
             let filter = patterns(&[&format!("GET /files/{blank}")], &[]);
             assert!(filter.counts_at_port(&get("/files/c/d/e")), "{blank}");
+        }
+    }
+
+    #[test]
+    fn a_blank_whose_regular_expression_takes_anything_takes_several_parts() {
+        let fits =
+            |blank, path| patterns(&[&format!("/files/{blank}")], &[]).counts_at_port(&get(path));
+        for blank in ["{name:.*}", "{name:.+}", "{name: .*}", ":name(.*)", "{name:.+}.txt"] {
+            assert!(fits(blank, "/files/a/b.txt") && fits(blank, "/files/b.txt"), "{blank}");
+            assert!(!fits(blank, "/other/a/b.txt"), "{blank}");
+        }
+        for blank in ["{id:[0-9]+}", "{name:[^/]*}", "{name:.*}.png", "{name:.*}/edit"] {
+            assert!(!fits(blank, "/files/1/2"), "{blank}");
         }
     }
 

@@ -14,6 +14,7 @@
 
 mod derived;
 mod filter;
+mod gaps;
 mod intake;
 mod meter;
 mod port;
@@ -23,6 +24,7 @@ mod routes;
 
 pub use derived::Calm;
 pub use filter::{Names, Patterns, Verdict, is_grpc_failure, is_http_failure};
+pub use gaps::Gaps;
 pub use intake::{Clocks, Intake, Piece};
 pub use meter::{Meter, Records, Role, Span, Status, Unknown};
 pub use port::{

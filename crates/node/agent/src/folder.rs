@@ -25,6 +25,7 @@
 //! private/tasks/TASK/run       written by the keeper
 //! private/tasks/TASK/exit      filled in if the task outlived its keeper, or ended on a full disk
 //! private/tasks/TASK/overran   left by the keeper or its reaper if the task outlived its `timeout`
+//! private/tasks/TASK/vacated   written by the keeper when a launch with volumes has no process left
 //! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
 //! private/tasks/TASK/output.stage     a FIFO for what is on its way from there to the log
@@ -309,6 +310,10 @@ impl Folder {
 
     pub fn overran(&self, task: TaskId) -> PathBuf {
         self.task(task).join("overran")
+    }
+
+    pub fn vacated(&self, task: TaskId) -> PathBuf {
+        self.task(task).join("vacated")
     }
 
     pub fn output(&self, task: TaskId) -> PathBuf {

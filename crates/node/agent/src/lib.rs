@@ -13,6 +13,7 @@
 
 mod accounts;
 mod awake;
+mod brand;
 mod container;
 mod delivery;
 mod disk;
@@ -38,6 +39,7 @@ mod record;
 mod residents;
 mod router;
 mod spent;
+mod spent_copy;
 mod startup;
 mod stopping;
 mod supervisor;

@@ -6,7 +6,7 @@ use std::{
     io::ErrorKind,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, ensure};
@@ -25,12 +25,13 @@ use crate::{
     folder::{self, Folder},
     keeper::{self, Aftermath, Launch},
     launch::{self, Launcher},
-    leftovers,
+    leftovers::{self, Strangers},
     logs::Retention,
     ports::{Claim, PortRange},
     record::Record,
     router::Router,
     spent::Spent,
+    spent_copy::SpentCopy,
     stopping, tree,
     volumes::{Opened, Survey, Volumes},
 };
@@ -62,8 +63,14 @@ struct Tenant {
     is_held: bool,
     /// Whether this agent has seen a process of it.
     has_run: bool,
+    /// Whether this agent has seen its latest process run, and has yet to see it end.
+    is_running: bool,
+    /// At its latest launch. They are unknown if that was an earlier agent's.
+    strangers: Option<Strangers>,
     /// Whether a launch may have opened its volumes, and what it left there is still to be noted.
     has_open_volumes: bool,
+    /// Whether its latest launch was an earlier agent's.
+    is_inherited: bool,
 }
 
 /// Every task that has been launched on this host and not yet forgotten.
@@ -78,6 +85,7 @@ pub struct Residents {
     retention: Retention,
     volumes: Volumes,
     router: Router,
+    spent_copy: SpentCopy,
 }
 
 impl Residents {
@@ -88,7 +96,7 @@ impl Residents {
         isolation: Isolation,
         guard: Guard,
         launcher: Launcher,
-        (volumes, router): (Volumes, Router),
+        (volumes, router, mut spent_copy): (Volumes, Router, SpentCopy),
     ) -> Self {
         [folder.tasks(), folder.all_logs()]
             .iter()
@@ -105,9 +113,13 @@ impl Residents {
             let ports = record.ports.iter().flat_map(|p| p.named.values().chain([&p.main]));
             let claims = ports.filter_map(|port| Claim::exactly(*port).ok()).collect();
             let group = isolation.task(launch::key(task, &record.memo.assignment));
-            let spent = Spent::load(&folder.spent(task));
+            let (own, copy) = (Spent::load(&folder.spent(task)), spent_copy.take(task));
+            let spent = std::cmp::max_by_key(copy, own, |it| it.total());
             let tenant = Tenant::new(record, group, claims);
-            residents.insert(task, Tenant { spent, has_open_volumes: true, ..tenant });
+            residents.insert(
+                task,
+                Tenant { spent, has_open_volumes: true, is_inherited: true, ..tenant },
+            );
         }
         let known = |key| residents.values().any(|resident| resident.group.key() == key);
         let strays = isolation.tasks().into_iter().filter(|key| !known(*key));
@@ -125,7 +137,18 @@ impl Residents {
             }
         }
         container::remove_strays(folder.clone());
-        Self { folder, isolation, guard, launcher, residents, strays, retention, router, volumes }
+        Self {
+            folder,
+            isolation,
+            guard,
+            launcher,
+            residents,
+            strays,
+            retention,
+            router,
+            volumes,
+            spent_copy,
+        }
     }
 
     pub fn memos(&self) -> impl Iterator<Item = (TaskId, &Memo)> {
@@ -203,7 +226,8 @@ impl Residents {
             let token = Secret::new(tailbound_ingest::new_token());
             let group = self.isolation.task(launch::key(task, &memo.assignment));
             let record = Record { memo: memo.clone(), ports: None, token };
-            Tenant::new(record, group, Vec::new())
+            let spent = self.spent_copy.take(task).renumbered();
+            Tenant { spent, ..Tenant::new(record, group, Vec::new()) }
         });
         let is_news = memo.adds_to(&resident.record.memo);
         resident.record.memo = memo;
@@ -275,6 +299,15 @@ impl Residents {
         Some(resident.spent.total()).filter(|it| !it.is_zero())
     }
 
+    /// Brings the lasting copy of those sums up to date. A batch task that has ended before its first
+    /// reading stays out, or a busy host would sync all the time.
+    pub fn copy_cpu_times(&mut self) {
+        let lasting = self.residents.iter().filter(|(task, it)| {
+            it.watched || !it.record.memo.assignment.batch || self.spent_copy.has(**task)
+        });
+        self.spent_copy.keep(lasting.map(|(task, it)| (*task, it.spent)).collect());
+    }
+
     /// The slow work that [`Self::move_in`] needs the result of, if the task's volumes exist.
     pub fn survey_volumes(
         &self,
@@ -294,34 +327,39 @@ impl Residents {
     }
 
     /// Notes what a process that has ended unasked left at its ports. After a reboot nothing there is
-    /// its own, and a cgroup ends what is.
-    pub fn note_leftovers(&self, task: TaskId, exit: &Exit) {
-        let has_run = |it: &&Tenant| it.has_run || matches!(exit, Exit::Code(_) | Exit::Signal(_));
-        if self
-            .residents
-            .get(&task)
-            .filter(has_run)
-            .is_some_and(|it| it.record.memo.asked.is_none())
-            && !self.has_cgroups()
+    /// its own. Only a service manager can start a daemon outside a cgroup, so there a listener must be
+    /// known to have come while the process ran.
+    pub fn note_leftovers(&mut self, task: TaskId, exit: &Exit) {
+        let has_cgroups = self.has_cgroups();
+        let Some(resident) = self.residents.get_mut(&task) else { return };
+        let was_running = std::mem::take(&mut resident.is_running);
+        let has_run = resident.has_run || matches!(exit, Exit::Code(_) | Exit::Signal(_));
+        if resident.record.memo.asked.is_some() {
+            return;
+        }
+        if has_run && !has_cgroups {
+            resident.note_listeners(&self.folder, &Strangers::default());
+        } else if was_running && let Some(strangers) = &resident.strangers {
+            resident.note_listeners(&self.folder, strangers);
+        }
+    }
+
+    /// Notes the listeners of a replica that has become ready, since no agent may see it end.
+    pub fn note_ready(&self, task: TaskId) {
+        let holds_its_ports = |it: &&Tenant| it.is_running && it.record.memo.asked.is_none();
+        if let Some(resident) = self.residents.get(&task).filter(holds_its_ports)
+            && let Some(strangers) = &resident.strangers
         {
-            self.note_listeners(task);
+            resident.note_listeners(&self.folder, strangers);
         }
     }
 
     fn has_cgroups(&self) -> bool {
-        self.isolation.backend().starts_with("cgroup")
-    }
-
-    fn note_listeners(&self, task: TaskId) {
-        if let Some(resident) = self.residents.get(&task)
-            && let Err(error) = leftovers::note(&self.folder, &resident.record.memo.assignment)
-        {
-            tracing::warn!(%task, %error, "cannot note what a replica left at its ports");
-        }
+        crate::brand::has_cgroups(&self.isolation)
     }
 
     pub fn note_run(&mut self, task: TaskId) {
-        self.residents.entry(task).and_modify(|it| it.has_run = true);
+        self.residents.entry(task).and_modify(|it| (it.has_run, it.is_running) = (true, true));
     }
 
     /// Readies the ports and files of the task's next process, and begins to open its volumes.
@@ -374,7 +412,8 @@ impl Residents {
         volumes: Option<Opened>,
     ) -> anyhow::Result<(Launch, Option<container::Image>)> {
         let resident = self.residents.get_mut(&task).context("the task has no record")?;
-        resident.has_open_volumes = true;
+        (resident.has_open_volumes, resident.is_inherited) = (true, false);
+        resident.strangers = Some(Strangers::find(&self.folder, &resident.record.memo.assignment));
         let volumes = volumes.map(|it| self.volumes.take(it)).unwrap_or_default();
         let Record { memo, ports, .. } = &resident.record;
         let (assignment, attempt) = (memo.assignment.clone(), memo.attempt);
@@ -408,6 +447,8 @@ impl Residents {
 
     /// Call it before any task is stopped for this assignment.
     pub fn handle_assignment(&mut self, assignment: &Assignment) {
+        self.spent_copy
+            .handle_assignment(assignment.version.epoch, |it| assignment.tasks.contains_key(it));
         let running = self.volumes.is_new_epoch(assignment).then(|| {
             let used = self.residents.iter().filter_map(|(task, resident)| {
                 let volume = resident.record.memo.assignment.volume.as_ref()?;
@@ -460,8 +501,8 @@ impl Residents {
     /// Asks the task's command to stop. It alone knows when its workers have finished.
     pub fn terminate(&self, task: TaskId, main: Option<u32>) -> anyhow::Result<()> {
         self.guard.stopping(task);
-        if main.is_some() {
-            self.note_listeners(task);
+        if let Some(resident) = self.residents.get(&task).filter(|_| main.is_some()) {
+            resident.note_listeners(&self.folder, &Strangers::default());
         }
         stopping::terminate(&self.folder, self.group(task)?, self.is_container(task), main)
     }
@@ -474,7 +515,7 @@ impl Residents {
     /// Removes the task's group if it is empty, and then tells whether it ran out of memory, and the CPU
     /// time that it took, unless an earlier agent removed the group.
     pub fn reap(&mut self, task: TaskId) -> Option<(bool, Option<Duration>)> {
-        let has_successor = self.has_successor(task);
+        let (has_successor, vacated) = (self.has_successor(task), self.vacated_unseen(task));
         let Some(resident) = self.residents.get_mut(&task) else { return Some((false, None)) };
         if !resident.group.is_empty().ok()?
             || self.volumes.is_writing(&resident.record.memo.assignment)
@@ -489,7 +530,7 @@ impl Residents {
             self.guard.exited(task);
         }
         if std::mem::take(&mut resident.has_open_volumes) && !has_successor {
-            self.volumes.close(&resident.record.memo.assignment);
+            self.volumes.close(&resident.record.memo.assignment, vacated);
         }
         if self.volumes.is_writing(&resident.record.memo.assignment) {
             return None;
@@ -504,6 +545,16 @@ impl Residents {
         self.residents.get(&task).and_then(Tenant::volume).is_some_and(|own| {
             let mut others = self.residents.iter().filter(|(id, _)| **id != task);
             others.any(|(_, other)| other.watched && other.volume() == Some(own))
+        })
+    }
+
+    /// A time from which no task has run on its volumes, if it ended before this agent started.
+    fn vacated_unseen(&self, task: TaskId) -> Option<SystemTime> {
+        let own =
+            self.residents.get(&task).filter(|it| it.is_inherited && !it.has_run)?.volume()?;
+        let mut users = self.residents.iter().filter(|(_, it)| it.volume() == Some(own));
+        users.try_fold(SystemTime::UNIX_EPOCH, |latest, (task, _)| {
+            Some(latest.max(keeper::vacated_at(&self.folder, *task)?))
         })
     }
 
@@ -557,6 +608,13 @@ impl Tenant {
         self.record.memo.assignment.volume.as_ref().map(|it| &it.id)
     }
 
+    fn note_listeners(&self, folder: &Folder, except: &Strangers) {
+        if let Err(error) = leftovers::note(folder, &self.record.memo.assignment, except) {
+            let task = self.group.key().task;
+            tracing::warn!(%task, %error, "cannot note what a replica left at its ports");
+        }
+    }
+
     /// Takes a reading of its launch's CPU time, if it is best-effort.
     fn spend(&mut self, used: Option<Duration>, folder: &Folder) {
         let key = self.group.key();
@@ -584,7 +642,10 @@ impl Tenant {
             spent: Spent::default(),
             is_held: false,
             has_run: false,
+            is_running: false,
+            strangers: None,
             has_open_volumes: false,
+            is_inherited: false,
         }
     }
 

@@ -8,7 +8,7 @@ use crate::folder;
 
 /// The CPU time of all of a task's launches. The servers are told the sum, so any report makes up for
 /// all that were lost before it.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Spent {
     earlier: Duration,
     launch: u32,
@@ -33,6 +33,11 @@ impl Spent {
         } else {
             Self { earlier: self.total(), launch, latest: used }
         }
+    }
+
+    /// For a task whose launches are numbered from 1 again.
+    pub fn renumbered(self) -> Self {
+        Self { earlier: self.total(), ..Self::default() }
     }
 
     pub fn total(self) -> Duration {

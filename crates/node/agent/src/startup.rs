@@ -17,6 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     Options,
+    brand::Brand,
     exec::Sessions,
     folder::{self, Folder, Setup},
     inspection::Inspector,
@@ -32,6 +33,7 @@ use crate::{
     record::Record,
     residents::Residents,
     router::{Router, Seat},
+    spent_copy::SpentCopy,
     supervisor::{self, Parts},
     teardown::{self, Groups},
     unsent::Spool,
@@ -158,7 +160,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         isolation,
         guard.clone(),
         launcher,
-        (volumes, router),
+        (volumes, router, SpentCopy::load(dir.path(), &cluster)),
     );
     let parts = Parts {
         folder,
@@ -191,14 +193,19 @@ fn set_up(
     let own = Home::own().with_batch(options.batch_cgroup.as_deref());
     let own = own.with_committed(options.committed_cgroup.as_deref());
     let stored = earlier.as_ref().map(folder::encode);
+    let is_fresh = earlier.is_none() && folder::try_numbered(&folder.tasks())?.is_empty();
     // Old tasks in this agent's own groups are killed later, as strays.
-    if earlier.is_none()
-        && folder::numbered(&folder.tasks()).is_empty()
+    if is_fresh
         && let Some(last) = place.last_groups().filter(|it| it.key != config.key || it.home != own)
     {
-        last.remove().context("cannot end the tasks that last used this host's volumes")?;
+        let brand = Brand::named(&last.key);
+        (last.remove().and_then(|()| brand.kill_all()))
+            .context("cannot end the tasks that last used this host's volumes")?;
     }
     let (isolation, home) = open_groups(folder, &config, own, earlier)?;
+    if is_fresh && let Some(brand) = Brand::of(folder, &isolation) {
+        brand.kill_all()?;
+    }
     place.note_groups(&Groups { key: folder.key(), home: home.clone() });
     let data_dir = data_dir.to_owned();
     let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port };

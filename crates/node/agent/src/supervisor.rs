@@ -209,6 +209,7 @@ impl Supervisor {
         if self.chores.is_multiple_of(CpuTime::INTERVAL.div_duration_f64(CHORE_INTERVAL) as u64) {
             self.report_cpu_times();
         }
+        self.parts.residents.copy_cpu_times();
         if self.chores.is_multiple_of(2) {
             self.keeper.send(Request::Heartbeat);
             self.parts.residents.expire_logs(clock::now());
@@ -501,6 +502,7 @@ impl Supervisor {
                 } else if matches!(status.phase, tailbound_wire::Phase::Running { ready: true, .. })
                 {
                     guard.ready(task);
+                    residents.note_ready(task);
                 }
                 if status.phase != tailbound_wire::Phase::Starting && lifecycle.has_never_run(task)
                 {

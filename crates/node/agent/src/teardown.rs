@@ -1,6 +1,9 @@
 //! Removes a host from its machine: tasks, keeper, groups, working folders and logs.
 
-use std::path::{Path, PathBuf};
+use std::{
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -9,6 +12,7 @@ use tailbound_model::{HostName, TaskId};
 use tailbound_transport::{DataDir, enrol::NodeArgs};
 
 use crate::{
+    brand::{Brand, has_cgroups},
     container, delivery,
     folder::{self, Folder, Setup},
     keeper, volumes,
@@ -48,24 +52,37 @@ pub fn run(
     let folder = match folder::load_if_any::<Setup>(&named.setup()) {
         Ok(_) => Folder::find(task_dir, &name, &node.data_dir, None)?,
         // `remove_host` gives this error, once it has ended the tasks.
-        Err(_) => named,
+        Err(_) => named.clone(),
     };
     let found = folder.root().exists();
     // The cgroups and the default volumes are the same under any --task-dir.
     ensure!(!DataDir::is_in_use(&node.data_dir), STILL_RUNNING);
-    let default_volumes = volumes::default_parent(&name, &folder, None);
+    let noted = volumes::default_parent(&name, &folder, Some(&node.data_dir));
+    // A copy of a data folder has the original's note, so the volumes must name this host in turn.
+    let is_own = |it: &PathBuf| volumes::last_user(it).is_some_and(|it| it.key() == folder.key());
+    let default_volumes =
+        noted.clone().filter(is_own).or_else(|| volumes::default_parent(&name, &folder, None));
     default_volumes.iter().try_for_each(|parent| volumes::check_unused(parent, &folder))?;
-    // Its cgroups may have outlived the folder.
-    let had_groups = Home::own().is_in_use(&folder.key());
+    // Its cgroups, or the records of its sessions, may have outlived the folder.
+    let had_groups = Home::own().is_in_use(&folder.key())
+        || !found && groups_of(&folder).is_ok_and(|it| !it.tasks().is_empty());
     remove_host(&folder)?;
+    default_volumes.iter().for_each(|parent| volumes::pass_claim(parent, &folder, &named));
     if with_volumes {
         let former = folder.former_volumes();
         let _only_a_link = std::fs::remove_file(&former);
-        for parent in default_volumes.into_iter().chain([former]) {
-            crate::tree::remove(&parent).context("deleting the volumes")?;
+        for parent in default_volumes.iter().chain([&former]) {
+            crate::tree::remove(parent).context("deleting the volumes")?;
         }
         // Its parent may be empty only now.
         folder.delete()?;
+        if let Some(left) = noted.filter(|it| default_volumes.as_ref() != Some(it) && it.exists()) {
+            anyhow::bail!(
+                "the volumes in {} stay, since the agent that last used them had another \
+                 --data-dir; give that one to delete them",
+                left.display()
+            );
+        }
     }
     match found {
         true => println!("removed {name} and its tasks"),
@@ -146,6 +163,11 @@ pub fn clear(folder: &Folder, isolation: &Isolation) -> anyhow::Result<()> {
     keeper::kill_stored(folder);
     crate::router::dismiss(folder).context("ending the router")?;
     isolation.teardown()?;
+    // Root has cgroups where the host's own user may have had none.
+    let user = rustix::process::geteuid().as_raw();
+    if !has_cgroups(isolation) || folder.root().metadata().is_ok_and(|it| it.uid() != user) {
+        Brand::named(&folder.key()).kill_all()?;
+    }
     for task in folder::numbered(&folder.tasks()) {
         delivery::secrets::remove(folder, TaskId(task));
     }

@@ -58,8 +58,8 @@ pub(crate) struct Control {
     chores: Chores,
     locks: Locks,
     handover: Handover,
-    /// When that is next saved.
-    next_save: Mono,
+    /// When that is next saved, unless the agent is stopping.
+    next_save: Option<Mono>,
     /// What an earlier agent measured of the jobs that are still to be adopted.
     earlier_speeds: Speeds,
     /// Whether tasks of an earlier agent are still to be watched.
@@ -101,7 +101,7 @@ impl Control {
             chores: Chores::start(isolation.clone(), speeds)?,
             locks: Locks::start(isolation.clone())?,
             handover,
-            next_save: now,
+            next_save: Some(now),
             sensors: Sensors::new(isolation.clone())?,
             committed: BTreeMap::new(),
             ended: BTreeMap::new(),
@@ -154,6 +154,17 @@ impl Control {
         earliest + TICK - Duration::from_millis(into)
     }
 
+    fn renew_handover(&mut self, now: Mono) {
+        match self.next_save {
+            Some(due) if now >= due => {
+                self.next_save = Some(now + SAVE_EVERY);
+                self.handover.save(self.sensors.timing.legacies(), None);
+            }
+            Some(_) => self.handover.touch(),
+            None => {}
+        }
+    }
+
     fn handle(&mut self, command: Command) {
         let clocks = clocks(self.uplink.clock());
         let now = clocks.now;
@@ -199,7 +210,7 @@ impl Control {
                 let mut legacies = self.sensors.timing.legacies();
                 legacies.append(&mut self.handover.legacies);
                 self.handover.save(legacies, Some(done));
-                self.next_save = Mono(u64::MAX);
+                self.next_save = None;
             }
             Command::Applied { version, freeze_batch } => {
                 self.reporter.windows.applied(now, version);
@@ -319,10 +330,7 @@ impl Control {
         }
         // A window that left out a task still to be adopted would not show that it lacks its spans.
         if !self.adopting {
-            if now >= self.next_save {
-                self.next_save = now + SAVE_EVERY;
-                self.handover.save(self.sensors.timing.legacies(), None);
-            }
+            self.renew_handover(now);
             self.reporter.close_windows(now, fleet, &mut self.controller, &mut self.sensors);
         }
         if let Some(measured) = decision.measured {

@@ -6,7 +6,7 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::mpsc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use tailbound_migration::agent::File;
@@ -29,7 +29,8 @@ pub(crate) struct Handover {
     pub legacies: Legacies,
     /// The longest that it may have been gone.
     pub absence: Duration,
-    save: mpsc::Sender<Save>,
+    /// `None` only renews the file's age.
+    save: mpsc::Sender<Option<Save>>,
 }
 
 /// If this fails the last file stays, which does no harm.
@@ -44,10 +45,14 @@ impl Handover {
         let legacies = if adopting { read(&file, File::Learned) } else { Legacies::new() };
         let written = fs::metadata(&file).and_then(|it| it.modified()).ok();
         let absence = written.and_then(|at| at.elapsed().ok()).unwrap_or(Duration::MAX);
-        let (save, wanted) = mpsc::channel::<Save>();
+        let (save, wanted) = mpsc::channel::<Option<Save>>();
         vital::thread("handover", move || {
             while let Ok(first) = wanted.recv() {
-                let (legacies, done) = wanted.try_iter().last().unwrap_or(first);
+                let Some((legacies, done)) = wanted.try_iter().flatten().last().or(first) else {
+                    let _only_lengthens_the_absence =
+                        fs::File::open(&file).and_then(|it| it.set_modified(SystemTime::now()));
+                    continue;
+                };
                 let _harmless = replace(&file, &legacies);
                 done.into_iter().for_each(|done| _ = done.send(()));
             }
@@ -57,6 +62,11 @@ impl Handover {
 
     /// Tells `done` once it has been written, or has failed.
     pub fn save(&self, legacies: Legacies, done: Option<oneshot::Sender<()>>) {
-        let _ended = self.save.send((legacies, done));
+        let _ended = self.save.send(Some((legacies, done)));
+    }
+
+    /// Notes that this agent is still here.
+    pub fn touch(&self) {
+        let _ended = self.save.send(None);
     }
 }

@@ -6,7 +6,7 @@ use tailbound_controller::{ServiceReading, Waits};
 use tailbound_isolation::{RunQueueCounter, TaskGroup};
 use tailbound_model::{Mono, SpanKind, Target};
 use tailbound_requests::{
-    Clocks, Limits, Meter, Records, Span, Traffic, reply_wait, run_queue_wait,
+    Clocks, Gaps, Limits, Meter, Records, Span, Traffic, reply_wait, run_queue_wait,
 };
 use tailbound_wire::{Caveat, Doubt};
 
@@ -22,8 +22,6 @@ use crate::{
 const BUSY: (f64, f64) = (0.05, 2e4);
 /// A task that has answered nothing for this long, with requests overdue, is stuck.
 const STUCK: Duration = Duration::from_secs(2);
-/// After packets were lost, its figures are doubted for this long.
-const DISTRUST: Duration = Duration::from_secs(5);
 /// The most ports that are timed although they are not declared.
 const MAX_UNDECLARED: usize = 8;
 /// A first span has had time to come once traffic has been seen at so many reviews.
@@ -46,10 +44,9 @@ pub(crate) struct Service {
     pub requests: Meter,
     /// Its use of CPU and of the link, over about a second.
     used: (f64, f64),
-    /// As its latest traffic and records gave them. `whole_since` is `None` without a tap.
-    whole_since: Option<Mono>,
+    /// As its latest records gave it.
     pub settled: Mono,
-    lost_packets: Option<Mono>,
+    gaps: Gaps,
     stuck: Option<(Mono, Mono)>,
     /// Whether samples have lately found data at its ports.
     pub is_active: bool,
@@ -78,9 +75,8 @@ impl Service {
                 meter: UseMeter::default(),
                 run_queue: RunQueueCounter::default(),
                 used: (0.0, 0.0),
-                whole_since: None,
                 settled: now,
-                lost_packets: None,
+                gaps: Gaps::default(),
                 stuck: None,
                 is_active: false,
                 blind_reviews: 0,
@@ -123,12 +119,7 @@ impl Service {
 
     /// Makes its records of this tick.
     pub fn settle(&mut self, clocks: Clocks, traffic: Option<Traffic>, spans: &Spans) -> Records {
-        let since = traffic.as_ref().map(|traffic| traffic.whole_since);
-        if std::mem::replace(&mut self.whole_since, since)
-            .is_some_and(|before| since > Some(before))
-        {
-            self.lost_packets = Some(clocks.now);
-        }
+        self.gaps.follow(clocks.now, traffic.as_ref());
         if traffic.as_ref().is_some_and(|traffic| traffic.stuck) {
             let first = self.stuck.filter(|(_, last)| clocks.now.since(*last) < STUCK);
             self.stuck = Some((first.map_or(clocks.now, |(first, _)| first), clocks.now));
@@ -192,9 +183,8 @@ impl Service {
         self.blind_reviews =
             if is_blind { self.blind_reviews.saturating_add(self.is_active.into()) } else { 0 };
         let doubt = (self.blind_reviews >= BLIND_REVIEWS).then_some(Doubt::NoPackets).or(doubt);
-        let lost = self.has_listened
-            && !self.requests.is_by_spans()
-            && self.lost_packets.is_some_and(|at| clocks.now.since(at) <= DISTRUST);
+        let lost =
+            self.has_listened && !self.requests.is_by_spans() && self.gaps.are_recent(clocks.now);
         let stuck = self.stuck.is_some_and(|(first, last)| {
             last.since(first) >= STUCK && clocks.now.since(last) < STUCK
         });

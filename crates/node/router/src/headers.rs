@@ -33,6 +33,20 @@ pub(crate) fn strip_hop_by_hop(headers: &mut HeaderMap) {
     }
 }
 
+/// Makes one of a length that is given several times (RFC 9110, section 8.6), which HTTP/2 peers refuse.
+pub(crate) fn merge_lengths(headers: &mut HeaderMap) {
+    let values = headers.get_all(CONTENT_LENGTH).into_iter().map(HeaderValue::as_bytes);
+    let mut lengths =
+        values.flat_map(|it| it.split(|byte| *byte == b',')).map(<[u8]>::trim_ascii).peekable();
+    if let Some(first) = lengths.next()
+        && lengths.peek().is_some()
+        && lengths.all(|length| length == first)
+        && let Ok(length) = HeaderValue::from_bytes(first)
+    {
+        headers.insert(CONTENT_LENGTH, length);
+    }
+}
+
 /// The protocol that an HTTP/1.1 caller wants to switch to. An offer of `h2c` is ignored, as a server
 /// may, since it would tie all of the caller's later requests to one replica.
 pub(crate) fn wanted_upgrade(head: &Parts) -> Option<HeaderValue> {
@@ -82,6 +96,7 @@ pub(crate) fn rewrite(
     }
     let takes_trailers = takes_trailers(headers);
     strip_hop_by_hop(headers);
+    merge_lengths(headers);
     // The router has told the caller to continue by the time that it reads the body.
     headers.remove(EXPECT);
     if takes_trailers {

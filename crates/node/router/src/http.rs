@@ -160,6 +160,7 @@ pub(crate) async fn handle(
         return answer.map(|_| Either::Right(Full::default()));
     }
     headers::strip_hop_by_hop(answer.headers_mut());
+    headers::merge_lengths(answer.headers_mut());
     let is_grpc = takes_status && answer.headers().get(CONTENT_TYPE).is_some_and(is_grpc);
     let timeout = is_grpc.then(|| call.head.headers.get(GRPC_TIMEOUT).cloned()).flatten();
     if is_grpc

@@ -27,3 +27,24 @@ pub(crate) async fn confirm(peer: SocketAddr, port: u16, owner: &str) -> io::Res
         }
     }
 }
+
+/// The address at which the router confirms it. The `others` are asked only if the `first` does not answer.
+pub(crate) async fn locate(
+    first: SocketAddr,
+    others: &[SocketAddr],
+    port: u16,
+    owner: &str,
+) -> io::Result<SocketAddr> {
+    let ask = |peer: SocketAddr| async move {
+        if peer != first {
+            tokio::time::sleep(RESEND.0).await;
+        }
+        match confirm(peer, port, owner).await {
+            // The system's errors concern one address, and a router's denial concerns all.
+            Err(error) if error.raw_os_error().is_some() => Err(error),
+            answer => Ok(answer.map(|()| peer)),
+        }
+    };
+    let asks = Vec::from_iter([&first].into_iter().chain(others).map(|it| Box::pin(ask(*it))));
+    futures::future::select_ok(asks).await?.0
+}

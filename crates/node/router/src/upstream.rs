@@ -153,7 +153,8 @@ impl Upstream {
         let _turn = self.dials.acquire().await;
         let connect = |mut found: Vec<SocketAddr>| async move {
             // A router that was started by release 0.4 answers only over IPv4 if its host has a name.
-            found.sort_by_key(SocketAddr::is_ipv6);
+            let known = self.peer.lock().map(|it| it.ip());
+            found.sort_by_key(|it| (it.is_ipv6(), Some(it.ip()) != known));
             let stream = TcpStream::connect(&*found).await?;
             let peer = SocketAddr::new(stream.peer_addr()?.ip(), *router_port);
             ownership::confirm(peer, *port, &self.owner).await?;
@@ -170,16 +171,30 @@ impl Upstream {
         Ok(stream)
     }
 
-    /// Waits for a sign of life from the host, if there may be old connections to it.
+    /// Waits for a sign of life from the host, if there may be old connections to it, or its name has
+    /// several addresses. Dials then begin at the one that answered.
     pub async fn check_host(&self) -> io::Result<()> {
-        let Some(peer) = *self.peer.lock() else { return Ok(()) };
-        let confirm = names::reach(&self.endpoint.address, peer.port(), |found| async move {
-            if found.iter().all(|it| it.ip() != peer.ip()) {
+        let (Endpoint { address, port, router_port, .. }, known) =
+            (&self.endpoint, *self.peer.lock());
+        let confirm = names::reach(address, *router_port, |mut found| async move {
+            if let Some(peer) = known.filter(|peer| found.iter().all(|it| it.ip() != peer.ip())) {
                 self.leave(peer).await;
                 return Ok(());
             }
-            let _turn = self.dials.acquire().await;
-            ownership::confirm(peer, self.endpoint.port, &self.owner).await
+            let first = known.or(found.iter().copied().min_by_key(SocketAddr::is_ipv6));
+            let Some(first) = first else { return Ok(()) };
+            found.retain(|it| it.ip() != first.ip() && it.is_ipv6() == first.is_ipv6());
+            if known.is_none() && found.is_empty() {
+                return Ok(());
+            }
+            let turn = self.dials.acquire().await;
+            let live = ownership::locate(first, &found, *port, &self.owner).await?;
+            drop(turn);
+            if live != first {
+                self.leave(first).await;
+                self.peer.lock().get_or_insert(live);
+            }
+            Ok(())
         });
         tokio::select! {
             confirmed = Box::pin(confirm) => confirmed,
@@ -187,7 +202,7 @@ impl Upstream {
         }
     }
 
-    /// Uses none of the present connections again, since the host's name has lost this address.
+    /// Uses none of the present connections again, since the host has left this address.
     async fn leave(&self, peer: SocketAddr) {
         let mut shared = self.shared.lock().await;
         let mut pool = self.pool.lock();

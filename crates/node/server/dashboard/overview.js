@@ -55,7 +55,7 @@ export async function overviewPage(query) {
     section(
       "Recent refusals",
       eventTable("refusals", fleet.refusals, "None is among the cluster's newest events."),
-      allEvents("At most the last ten are listed.", {}),
+      allEvents(`At most the last ten are listed${fleet.skipped_events ? `; ${fleet.skipped_events}` : ""}.`, {}),
     ),
     section(
       "Other jobs",

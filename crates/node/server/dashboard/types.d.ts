@@ -64,6 +64,7 @@ type Fleet = {
   promises: PromiseStatus[];
   throttled: Throttled[];
   refusals: ClusterEvent[];
+  skipped_events?: string;
 };
 
 type Host = {

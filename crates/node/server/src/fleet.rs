@@ -70,6 +70,7 @@ pub fn summarise(replica: &Replica, survey: &Survey, scope: &Scope) -> Fleet {
     let refusals = ledger.events_from(searched, |event| {
         event.kind == EventKind::Refused && event.owner().is_none_or(|team| scope.shows(team))
     });
+    let refusals = refusals.rev().take(MAX_REFUSALS).map(views::event).collect();
     Fleet {
         time: now.seconds(),
         leader: replica.leader_name().unwrap_or_default(),
@@ -80,7 +81,8 @@ pub fn summarise(replica: &Replica, survey: &Survey, scope: &Scope) -> Fleet {
         harvest,
         promises,
         throttled: hearsay.throttled(ledger),
-        refusals: refusals.rev().take(MAX_REFUSALS).map(views::event).collect(),
+        refusals,
+        skipped_events: views::skipped_events(ledger, searched),
     }
 }
 

@@ -144,17 +144,25 @@ impl Folder {
     }
 }
 
-/// Only the user who restores can read the new keys. A folder that has none yet is taken to be its server's.
+/// Only the user who restores can read the new keys. A folder that has none yet is taken to be its server's,
+/// and one that is missing to be for the owner of the folder in which it would be made.
 fn check_owner(dir: &Path) -> Result<()> {
-    let found = fs::metadata(Identity::authority_path(dir)).or_else(|_| fs::metadata(dir));
-    match found.map(|it| it.uid()) {
-        Ok(owner @ 1..) if rustix::process::geteuid().is_root() => bail!(
-            "{} belongs to user {owner}, who could not read what root writes there; run this with \
-             `sudo -u '#{owner}'`, or if the server runs as root, give root the folder with `chown -R`",
-            dir.display()
-        ),
-        _ => Ok(()),
+    let dir = std::path::absolute(dir)?;
+    let certificate = Identity::authority_path(&dir);
+    let mut places = [&*certificate].into_iter().chain(dir.ancestors());
+    let owner = places.find_map(|it| fs::metadata(it).ok()).map_or(0, |it| it.uid());
+    if owner == 0 || !rustix::process::geteuid().is_root() {
+        return Ok(());
     }
+    let (place, as_root) = match dir.exists() {
+        true => ("", "give root the folder with `chown -R`"),
+        false => ("the folder above ", "make the data folder first, as root"),
+    };
+    bail!(
+        "{place}{} belongs to user {owner}, who could not read what root writes there; run this with \
+         `sudo -u '#{owner}'`, or if the server runs as root, {as_root}",
+        dir.display()
+    )
 }
 
 /// An earlier version may have left them, with secrets that are deleted since.

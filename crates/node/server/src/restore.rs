@@ -20,7 +20,10 @@ use crate::{
 /// What becomes of the API tokens in the data.
 #[derive(Clone, Copy, PartialEq)]
 enum Tokens {
-    /// They work on a rehearsal, and on a server that recovers the data which it was serving.
+    /// They all work on a rehearsal, which needs no new one.
+    Rehearsed,
+    /// They work on a server that recovers the data which it was serving. But a lost write may have
+    /// made the only admin token that is not revoked.
     Kept,
     /// Any of a backup's may have been revoked since.
     Suspended,
@@ -31,7 +34,7 @@ enum Tokens {
 impl Tokens {
     fn of(source: &Source, options: &Options) -> Self {
         match (source, options) {
-            (_, Options { rehearse: true, .. }) => Self::Kept,
+            (_, Options { rehearse: true, .. }) => Self::Rehearsed,
             (_, Options { new_authority: true, .. }) => Self::Void,
             (Source::Backup(_), _) => Self::Suspended,
             (Source::OwnData, _) => Self::Kept,
@@ -86,21 +89,20 @@ impl Folder {
                 ledger.expect_servers(servers);
             }
             ledger.replace_rescue_key(rescue::new_key());
+            let hash = credentials::hash(&admin);
+            let name = format!("restore-{}", ledger.version().epoch);
+            let token = Token { name, ..first_admin() };
             match tokens {
                 // No relay can reach a rehearsal, to end an earlier restore's suspension.
-                Tokens::Kept if options.rehearse => ledger.resume_tokens(),
-                Tokens::Kept => {}
-                Tokens::Suspended => {
-                    let name = format!("restore-{}", ledger.version().epoch);
-                    ledger
-                        .suspend_tokens(credentials::hash(&admin), Token { name, ..first_admin() });
-                }
-                Tokens::Void => ledger.replace_tokens(credentials::hash(&admin), first_admin()),
+                Tokens::Rehearsed => ledger.resume_tokens(),
+                Tokens::Kept => ledger.grant_token(hash, token),
+                Tokens::Suspended => ledger.suspend_tokens(hash, token),
+                Tokens::Void => ledger.replace_tokens(hash, first_admin()),
             }
         };
         let restored = tailbound_consensus::restore(&self.log_path(), &order, &me, amend)
             .map_err(|error| blame_backup(error, source))?;
-        if tokens != Tokens::Kept {
+        if tokens != Tokens::Rehearsed {
             write_private(&self.token_path(), format!("{admin}\n").as_bytes())?;
         }
         let ledger = restored.state.0.ledger();
@@ -117,7 +119,8 @@ impl Folder {
         announce(&name, restored.version.epoch, ledger, options.rehearse);
         let new_token = format!("A new admin token is in {}.", self.token_path().display());
         match tokens {
-            Tokens::Kept => {}
+            Tokens::Rehearsed => {}
+            Tokens::Kept => println!("{new_token}"),
             Tokens::Suspended => {
                 kept.iter().for_each(|line| println!("Kept from this folder: {line}."));
                 println!("{} {new_token}", describe_access(ledger));

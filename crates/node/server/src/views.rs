@@ -64,6 +64,14 @@ pub fn event(event: Event) -> api::Event {
     }
 }
 
+/// Says so if a search of the events `from` one on has had to skip any.
+pub fn skipped_events(ledger: &Ledger, from: u64) -> Option<String> {
+    let skipped = ledger.unreadable_events().filter(|[_, last]| from <= *last);
+    let runs = Vec::from_iter(skipped.map(|[first, last]| format!("{first} to {last}")));
+    (!runs.is_empty())
+        .then(|| format!("events {} cannot be read, and are left out", runs.join(", ")))
+}
+
 pub fn counts(counts: TaskCounts) -> api::TaskCounts {
     let TaskCounts { queued, placed, running, succeeded, failed } = counts;
     api::TaskCounts { queued, placed, running, succeeded, failed }

@@ -87,6 +87,10 @@ fn percent(share: f64, decimals: i32) -> String {
     format!("{}%", (share * 100.0 * scale + 1e-6).floor() / scale)
 }
 
+fn is_diluted(promise: &PromiseReport) -> bool {
+    promise.callers.as_ref().is_some_and(|it| it.diluted)
+}
+
 fn print_promises(promises: &[PromiseReport], only: Option<&JobRef>) {
     const HEADINGS: &[&str] = &[
         "JOB",
@@ -119,6 +123,7 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobRef>) {
                 Text::styled(BAD, "missed for callers")
             }
             Some(false) => Text::styled(BAD, "missed"),
+            None if is_diluted(promise) => Text::styled(WARN, "may have missed for callers"),
             // Unknown requests, which may have been late, always lower the coverage.
             None if promise.unread > 0 && promise.coverage >= 1.0 => {
                 Text::styled(WARN, "on time, errors unseen")
@@ -126,7 +131,8 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobRef>) {
             None if is_short || promise.unread > 0 => Text::styled(WARN, "unmeasured"),
             None => Text::styled(DIM, "no requests"),
         };
-        let bound = if promise.unread > 0 || was_unreachable { "at most " } else { "" };
+        let is_bound = promise.unread > 0 || was_unreachable || is_diluted(promise);
+        let bound = if is_bound { "at most " } else { "" };
         let at_most = |share: Option<f64>, decimals| {
             or_blank(share.map(|share| format!("{bound}{}", percent(share, decimals))))
         };
@@ -193,6 +199,12 @@ fn print_callers(promises: &[PromiseReport]) {
         Table::new(HEADINGS, rows).print();
     }
     for (job, callers) in called {
+        if callers.diluted {
+            say(format!(
+                "The callers of {job} had too many misses for the requests that its hosts counted. If \
+                 its `spans` filter names a span, filter by path, so that both count the same requests."
+            ));
+        }
         if let (_, unjudged @ 1..) = good_calls(callers) {
             say(format!(
                 "The verdict on {job} leaves out {} that no target applies to, such as those before \
@@ -262,7 +274,14 @@ fn calls_that_failed_outside_the_promise_are_not_shown_as_good() {
             measured_ms: None,
         };
         let targets = vec![target];
-        good_calls(&CallersReport { requests: 100, failed, disputed, coverage: 1.0, targets })
+        good_calls(&CallersReport {
+            requests: 100,
+            failed,
+            disputed,
+            diluted: false,
+            coverage: 1.0,
+            targets,
+        })
     };
     assert_eq!(good(10, 0, 0), (Some(0.9), 10));
     assert_eq!([good(9, 0, 9), good(10, 10, 0)], [(Some(0.9), 0), (Some(1.0), 0)]);

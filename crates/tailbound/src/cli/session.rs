@@ -33,6 +33,7 @@ pub struct Writing {
 /// A key travels in an HTTP header.
 fn parse_key(text: &str) -> Result<String, &'static str> {
     match text.trim() {
+        "" => Err("a key cannot be empty"),
         key if key.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) => Ok(key.into()),
         _ => Err("a key has only printable ASCII characters"),
     }

@@ -84,7 +84,7 @@ pub async fn run(verb: Verb, set: JobSet, waiting: Waiting, writing: Writing) ->
     }
     failure.map_or(Ok(()), Err)?;
     advice::give(&session.client, &done).await;
-    waiting.then(await_all(&session, &done)).await
+    await_all(&session, waiting, &done).await
 }
 
 /// Gives the token's team to the jobs that name none, if their order can depend on that.
@@ -164,14 +164,30 @@ fn with_the_rest(mut failure: Failure, rest: &[JobFile], set: &JobSet) -> Failur
     failure
 }
 
-async fn await_all(session: &Session, done: &[(&JobFile, Applied)]) -> Outcome {
-    let mut failures = Vec::new();
-    for (job, applied) in done {
-        failures.extend(wait::for_applied(session, &job.name, applied).await.err());
-        // The cluster is out of reach, or was restored.
-        if failures.last().is_some_and(|failure| failure.exit == Exit::Unknown) {
-            break;
+/// A job's failure decides the exit code, even if the wait for another is cut short.
+async fn await_all(session: &Session, waiting: Waiting, done: &[(&JobFile, Applied)]) -> Outcome {
+    let mut rest = done.iter().map(|(job, applied)| (&job.name, applied));
+    let (epoch, mut awaited, mut failures) = (session.client.epoch(), None, Vec::new());
+    let in_turn = async {
+        for (job, applied) in &mut rest {
+            awaited = Some(job);
+            match wait::for_applied(session, job, applied).await {
+                // The cluster is out of reach, or was restored.
+                Err(failure) if failure.exit == Exit::Unknown => return Err(failure),
+                outcome => failures.extend(outcome.err()),
+            }
         }
+        Ok(())
+    };
+    if let Err(mut cut_short) = waiting.then(in_turn).await {
+        let later = wait::failures_so_far(session, rest).await;
+        if session.client.epoch() == epoch {
+            failures.extend(later);
+        }
+        if let Some(job) = awaited.filter(|_| done.len() > 1) {
+            cut_short.error.message.insert_str(0, &format!("{job}: "));
+        }
+        failures.push(cut_short);
     }
     Failure::of_all(failures)
 }

@@ -82,6 +82,7 @@ fn screen(fleet: &Fleet, rows: usize) -> Vec<Text> {
         .take(REFUSALS_SHOWN)
         .map(|it| event_line(it).one_line(usize::MAX))
         .collect();
+    refusals.extend(fleet.skipped_events.clone().map(|it| Text::styled(WARN, it)));
     if !refusals.is_empty() {
         refusals.insert(0, Text::default());
     }

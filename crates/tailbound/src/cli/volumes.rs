@@ -5,7 +5,7 @@ use tailbound_model::{HostName, JobRef, counted};
 
 use super::{Reading, Writing};
 use crate::{
-    failure::Outcome,
+    failure::{Exit, Failure, Outcome},
     row,
     terminal::{BAD, BOLD, Table, Text, say, words},
 };
@@ -109,6 +109,7 @@ impl Command {
                 let mut list = session.client.volumes(only).await?;
                 list.volumes.retain(|volume| is_named(&removal, volume));
                 if dry_run {
+                    check_removable(&list)?;
                     session.show(list, |list| {
                         say(format!(
                             "This would delete {}.",
@@ -179,6 +180,20 @@ fn is_named(removal: &VolumeRemoval, volume: &Volume) -> bool {
     is_picked
         && removal.replica.is_none_or(|replica| replica == volume.replica)
         && removal.host.as_ref().is_none_or(|host| *host == volume.host)
+}
+
+/// Fails if the list shows that the servers would refuse to remove what is on it.
+fn check_removable(list: &VolumeList) -> Outcome {
+    let cause = match list.volumes.iter().find(|it| it.state == VolumeState::InUse) {
+        _ if list.awaits_resume => {
+            "the cluster was restored; run `tailbound volume resume` first".into()
+        }
+        Some(Volume { job, replica, host, .. }) => format!(
+            "replica {replica} of {job} uses its volumes on {host}; run `tailbound stop {job} --wait` first"
+        ),
+        None => return Ok(()),
+    };
+    Err(Failure::new(Exit::Refused, "in_use", format!("this would delete nothing, since {cause}")))
 }
 
 fn print(VolumeList { volumes, awaits_resume, .. }: VolumeList, only: Option<JobRef>) {

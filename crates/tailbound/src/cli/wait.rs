@@ -103,7 +103,7 @@ pub async fn poll(session: &Session, look: impl AsyncFn() -> Result<Step, Error>
                 session.remark(Text::styled(GOOD, summary));
                 return Ok(());
             }
-            Ok(Step::Failed(cause)) => return Err(Failure::new(Exit::Failed, "failed", cause)),
+            Ok(Step::Failed(cause)) => return Err(failed(cause)),
             Ok(Step::Unknown(cause)) => return Err(Failure::new(Exit::Unknown, "unknown", cause)),
             Ok(Step::Going(progress)) => progress,
             Err(Error::Unavailable(cause)) if answered.elapsed() < OUTAGE_PATIENCE => {
@@ -127,8 +127,35 @@ pub async fn poll(session: &Session, look: impl AsyncFn() -> Result<Step, Error>
 
 /// Waits for whatever a write has begun.
 pub async fn for_applied(session: &Session, job: &JobRef, applied: &Applied) -> Outcome {
+    for_outcome(session, job, query_of(applied)).await
+}
+
+fn query_of(applied: &Applied) -> OutcomeQuery {
     let (run, version) = (applied.run, applied.run.is_none().then_some(applied.version));
-    for_outcome(session, job, OutcomeQuery { run, version, ..Default::default() }).await
+    OutcomeQuery { run, version, ..Default::default() }
+}
+
+/// Looks once at what each write has begun. The wait is over, so this takes no longer than a poll.
+pub async fn failures_so_far(
+    session: &Session,
+    writes: impl Iterator<Item = (&JobRef, &Applied)>,
+) -> Vec<Failure> {
+    let mut failures = Vec::new();
+    let look = async {
+        for (job, applied) in writes {
+            if let Ok(answer) = session.client.outcome(job.as_str(), query_of(applied)).await
+                && answer.state == OutcomeState::Failed
+            {
+                failures.push(failed(answer.message));
+            }
+        }
+    };
+    let _or_the_rest_stay_unknown = tokio::time::timeout(LONGEST_POLL, look).await;
+    failures
+}
+
+fn failed(cause: String) -> Failure {
+    Failure::new(Exit::Failed, "failed", cause)
 }
 
 pub async fn for_stop(session: &Session, job: &JobRef) -> Outcome {

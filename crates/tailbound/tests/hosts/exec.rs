@@ -1,6 +1,9 @@
 //! Commands inside tasks.
 
-use std::process::Command;
+use std::{
+    fs::File,
+    process::{Command, Stdio},
+};
 
 use rustix::process::Signal;
 use tailbound_devcluster::{Cluster, Config};
@@ -171,4 +174,34 @@ async fn input_that_is_cut_short_does_not_end_for_a_reader_that_outlives_the_com
     cluster.kill("host-1").unwrap();
     until_dead(pid).await;
     assert!(!whole.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn json_that_cannot_be_written_is_no_success() {
+    let cluster = common::start(small_config(1)).await;
+    start_service(&cluster, "app", "").await;
+    for (output, program, code) in
+        [("/dev/full", "true", 5), ("/dev/full", "false", 5), ("/dev/null", "false", 1)]
+    {
+        let mut command = cluster.command();
+        command.args(["exec", "app", "--json", "--", program]).stdin(Stdio::null());
+        command.stdout(File::options().write(true).open(output).unwrap());
+        assert_eq!(command.status().unwrap().code(), Some(code), "{program} > {output}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_daemon_that_keeps_printing_does_not_hold_up_the_end() {
+    let cluster = common::start(small_config(1)).await;
+    start_service(&cluster, "app", "class = 'reserved'").await;
+    for daemon in ["while echo .; do sleep 0.02; done", "yes"] {
+        let script = format!(
+            "setsid sh -c 'touch left; {daemon}' >&2 & until rm left; do sleep 0.1; done; echo over; exit 7"
+        );
+        let mut command = exec(&cluster, "app", &script);
+        command.stderr(Stdio::null());
+        let mut going = Going::piped(command);
+        going.until("over").await;
+        assert_eq!(going.exit_code().await, 7);
+    }
 }

@@ -109,6 +109,77 @@ async fn a_listener_that_came_while_a_replica_was_stopping_holds_up_its_job() {
     assert!(!task_where(&cluster, "db", |task| task.ready || waits(task)).await.ready);
 }
 
+/// A replica `db` that runs, with its job's fields and a socket at the fixed port of its check.
+async fn replica_with_a_port(
+    cluster: &Cluster,
+    scratch: &Scratch,
+) -> (Task, String, tokio::net::TcpSocket) {
+    let socket = common::hold_a_port();
+    let port = socket.local_addr().unwrap().port();
+    let check = "ready = { tcp = true, port = 'web' }";
+    let fields = format!("class = 'reserved'\nports = {{ web = {port} }}\n{check}");
+    scratch.submit(cluster, "db", "exec sleep 600", &fields).await;
+    (task_where(cluster, "db", |task| task.pid.is_some()).await, fields, socket)
+}
+
+fn waits_for(task: &Task, words: &str) -> bool {
+    task.pid.is_none() && task.reason.as_ref().is_some_and(|it| it.contains(words))
+}
+
+/// A listener comes, and the replica crashes twice. Says whether the job's next task is let start.
+async fn starts_after_crashes(comes_while_it_runs: bool) -> bool {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let (first, fields, socket) = replica_with_a_port(&cluster, &scratch).await;
+    let work = work_folder(&first);
+    // No launch succeeds while a file has the place of its folder.
+    let crash = async |task: &Task| {
+        fs::remove_dir_all(&work).and_then(|()| fs::write(&work, "")).unwrap();
+        kill(task.pid.unwrap()).await;
+        task_where(&cluster, "db", |task| waits_for(task, "working folder")).await;
+    };
+    if !comes_while_it_runs {
+        crash(&first).await;
+    }
+    let _listener = socket.listen(1024).unwrap();
+    if comes_while_it_runs {
+        crash(&first).await;
+    }
+    fs::remove_file(&work).unwrap();
+    crash(&task_where(&cluster, "db", |task| task.pid.is_some()).await).await;
+    assert!(cluster.command().args(["stop", "db", "--wait"]).status().unwrap().success());
+    scratch.submit(&cluster, "db", "exec sleep 601", &fields).await;
+    let is_decided =
+        |it: &Task| it.id != first.id && (it.ready || waits_for(it, "another program"));
+    task_where(&cluster, "db", is_decided).await.ready
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listener_of_a_replica_that_crashed_while_its_agent_was_down_does_not_hold_it_up() {
+    let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let (first, _, socket) = replica_with_a_port(&cluster, &scratch).await;
+    let _daemon = socket.listen(1024).unwrap();
+    ready_task(&cluster, "db").await;
+    cluster.kill("host-1").unwrap();
+    kill(first.pid.unwrap()).await;
+    cluster.restart("host-1").unwrap();
+    let is_decided =
+        |it: &Task| it.pid != first.pid && (it.ready || waits_for(it, "another program"));
+    assert!(task_where(&cluster, "db", is_decided).await.ready);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listener_that_a_crashing_replica_left_does_not_hold_up_its_job() {
+    assert!(starts_after_crashes(true).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listener_that_came_between_a_replicas_crashes_holds_up_its_job() {
+    if !is_root() {
+        return eprintln!("skipped: it needs root");
+    }
+    assert!(!starts_after_crashes(false).await);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tcp_listener_at_a_port_without_a_check_holds_up_no_replica() {
     let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());

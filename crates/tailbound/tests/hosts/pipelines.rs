@@ -195,3 +195,45 @@ async fn files_that_name_the_tokens_team_and_files_that_do_not_are_one_pipeline(
     write("4.toml", "name = 'transform'");
     tailbound("apply .").exits(2).says("both define pay/transform");
 }
+
+/// Writes batch jobs of these names and scripts, and gives their folder.
+fn folder_of(scratch: &Scratch, jobs: &[(&str, &str)]) -> String {
+    for (name, script) in jobs {
+        let job = format!(
+            "name = '{name}'\ncommand = ['sh', '-c', '{script}']\ntasks = 1\ncpu = 0.1\nmemory = '32MiB'"
+        );
+        fs::write(scratch.path(&format!("{name}.toml")), job).unwrap();
+    }
+    scratch.path("").display().to_string()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_key_is_refused_for_a_folder_too() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let jobs = folder_of(&scratch, &[("a", "true")]);
+    for key in ["", " "] {
+        let mut command = cluster.command();
+        command.args(["run", &jobs, "--key", key]);
+        run(command, "", "").exits(2).says("a key cannot be empty");
+    }
+    run(cluster.command(), "status", "").says("No jobs");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timeout_hides_no_failure_before_or_after_the_slow_job() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let scripts =
+        [("early", "exit 1"), ("slow", "sleep 600"), ("tardy", "exit 1"), ("well", "true")];
+    let jobs = folder_of(&scratch, &scripts);
+    let apply = |rest: &str| {
+        let mut command = cluster.command();
+        command.current_dir(&jobs);
+        run(command, &format!("apply --wait {rest}"), "")
+    };
+    apply("early.toml tardy.toml well.toml").exits(4);
+    for (files, failed) in [("early.toml slow.toml", "early"), ("slow.toml tardy.toml", "tardy")] {
+        let ran = apply(&format!("{files} --timeout 5s"));
+        ran.exits(4).says(&format!("failed: {failed}")).says("slow: it is still going on");
+    }
+    apply("slow.toml well.toml --timeout 1s").exits(3);
+}

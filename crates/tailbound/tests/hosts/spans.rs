@@ -12,7 +12,7 @@ use tailbound_workloads::load::{Client, Plan};
 
 use crate::{
     common::{self, eventually, small_config},
-    support::{Scratch, ready_task},
+    support::{Scratch, ready_task, work_folder},
 };
 
 const HOST: &str = "host-1";
@@ -243,4 +243,21 @@ async fn export_outlives(signal: Signal) {
     service.cluster.restart(HOST).unwrap();
     let arrived = tokio::time::timeout(Duration::from_secs(30), arrivals.recv()).await;
     assert_eq!(arrived, Ok(Some(export.to_string())));
+}
+
+/// The next agent doubts spans for as long as this file is old.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_notes_its_presence_between_saves_of_what_it_learned() {
+    let (cluster, scratch) = crate::volumes::start(1).await;
+    scratch.submit(&cluster, "idle", "sleep 600", "class = 'reserved'").await;
+    let path = work_folder(&ready_task(&cluster, "idle").await).join("../../private/learned");
+    eventually("a newer time on the same file", async || {
+        // A save replaces the file, and leaves this one as it was.
+        let file = std::fs::File::open(&path).ok()?;
+        let written = || file.metadata().unwrap().modified().unwrap();
+        let before = written();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        (written() > before).then_some(())
+    })
+    .await;
 }

@@ -5,7 +5,7 @@ use tailbound_model::Secret;
 
 use crate::{
     common::{self, eventually},
-    support::{Scratch, is_root, logs_with, task_where},
+    support::{Scratch, is_root, keeper_of, kill, logs_with, task_where, work_folder},
 };
 
 const DB: &str = r#"
@@ -116,4 +116,46 @@ async fn launches_that_ended_while_the_server_was_down_are_charged_by_the_next_a
     // Without cgroups, a replica's CPU time ends with its process.
     let (seconds, least) = (charged_seconds(&cluster), if is_root() { 1.96 } else { 0.0 });
     assert!((least..2.9).contains(&seconds), "{seconds} s");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_is_charged_on_after_its_host_has_lost_its_sum_or_its_whole_task_folder() {
+    if !is_root() {
+        return eprintln!("skipped: it needs root");
+    }
+    let (scratch, mut cluster) = (Scratch::new(), common::start(common::small_config(1)).await);
+    cluster.client().set_team("pay", Default::default()).await.unwrap();
+    // Every other launch computes for a second, and fails.
+    let script = "echo $$ >> $S/launches; [ $(($(wc -l < $S/launches) % 2)) = 0 ] && exec sleep 999
+        while read -r _ _ _ _ _ _ _ _ _ _ _ _ _ user system _ < /proc/self/stat
+        do [ $((user + system)) -ge 100 ] && exit 1; done";
+    scratch.submit(&cluster, "it", script, "team = 'pay'\nclass = 'best-effort'").await;
+    let copy = cluster.node("host-1").data_dir.join("spent");
+    for round in 1..=3 {
+        let sleeper = async || scratch.lines("launches").get(2 * round - 1)?.parse().ok();
+        let pid: u32 = eventually("the launch that sleeps", sleeper).await;
+        let task = task_where(&cluster, "pay/it", |task| task.pid == Some(pid)).await;
+        let each = charged_seconds(&cluster) / round as f64;
+        assert!((0.98..1.3).contains(&each), "{each} s for each of {round} launches");
+        if round == 3 {
+            break;
+        }
+        let root = work_folder(&task).join("../..").canonicalize().unwrap();
+        let own = root.join(format!("private/tasks/{}/spent", task.id));
+        eventually("the copy of the sum", async || {
+            let (copy, own) = (std::fs::read(&copy).ok()?, std::fs::read(&own).ok()?);
+            // The last bytes may be left from a longer value.
+            let sum = &own[..own.len() - 4];
+            copy.windows(sum.len()).any(|it| it == sum).then_some(())
+        })
+        .await;
+        cluster.kill("host-1").unwrap();
+        kill(keeper_of(&task)).await;
+        kill(pid).await;
+        match round {
+            1 => eventually("the loss", async || std::fs::remove_dir_all(&root).ok()).await,
+            _ => std::fs::write(own, "").unwrap(),
+        }
+        cluster.restart("host-1").unwrap();
+    }
 }

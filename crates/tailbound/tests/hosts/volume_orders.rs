@@ -505,3 +505,49 @@ async fn a_removal_of_unused_folders_cannot_name_a_copy() {
     assert_eq!(said.status.code(), Some(2), "{said:?}");
     assert!(String::from_utf8_lossy(&said.stderr).contains("only one of the two"), "{said:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dry_run_is_refused_while_a_folder_is_in_use_or_volumes_are_not_resumed() {
+    let (mut cluster, scratch) = start(1).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    until_starts(&cluster, "db", 1).await;
+    let assert_refused = |cluster: &Cluster, cause: &str| {
+        for words in ["volume remove db --dry-run", "volume remove db"] {
+            let (code, said) = tailbound(cluster, words);
+            assert!(code == 1 && said.contains(cause), "{words}: {said}");
+        }
+    };
+    assert_refused(&cluster, "replica 0 of db uses its volumes");
+    stop(&cluster, "db").await;
+    assert!(order(&cluster, "volume remove db --dry-run").contains("would delete 1 folder"));
+    let backup = back_up(&cluster, &scratch).await;
+    restore(&mut cluster, &backup);
+    eventually("the token", async || (tailbound(&cluster, "volume list").0 == 0).then_some(()))
+        .await;
+    assert_refused(&cluster, "volume resume");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_volumes_of_a_team_that_the_backup_lacks_can_be_listed_and_removed() {
+    let (mut cluster, scratch) = start(1).await;
+    let backup = back_up(&cluster, &scratch).await;
+    order(&cluster, "team set pay");
+    let file = scratch.path("db.toml");
+    let job = "name = 'db'\nteam = 'pay'\ncommand = ['sleep', '600']\nclass = 'reserved'\n\
+               cpu = 0.1\nvolumes = ['data']";
+    fs::write(&file, job).unwrap();
+    order(&cluster, &format!("apply {} --wait", file.display()));
+    order(&cluster, "stop pay/db --wait");
+    restore(&mut cluster, &backup);
+    let resumes = async || (tailbound(&cluster, "volume resume").0 == 0).then_some(());
+    eventually("every report", resumes).await;
+
+    let listed = order(&cluster, "volume list pay/db");
+    let folder = Path::new(listed.split_whitespace().last().unwrap());
+    assert!(folder.exists(), "{listed}");
+    for words in ["volume list other/db", "status pay/db"] {
+        assert!(tailbound(&cluster, words).1.contains("there is no team"), "{words}");
+    }
+    order(&cluster, "volume remove pay/db");
+    eventually("the removal", async || (!folder.exists()).then_some(())).await;
+}

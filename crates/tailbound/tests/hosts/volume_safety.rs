@@ -62,6 +62,14 @@ impl Host {
         assert_eq!(fs::read_to_string(self.volume.join("rows")).unwrap().lines().count(), 2);
     }
 
+    async fn until_started_empty_if(&self, is_drained: bool) {
+        if is_drained {
+            eventually("its start", async || self.scratch.lines("starts").get(1).map(drop)).await;
+        } else {
+            self.until_told("are missing from").await;
+        }
+    }
+
     fn stop(&self) {
         run(self.cluster.command().args(["stop", "db", "--wait"]));
     }
@@ -113,13 +121,17 @@ impl Host {
         eventually("its keeper", has_keeper).await;
     }
 
-    /// Replaces text in the agent's command line, and starts it again.
     fn restart_with(&mut self, from: &Path, to: &Path) {
-        for word in self.cluster.argv_mut("host-1") {
-            *word = word.replace(from.to_str().unwrap(), to.to_str().unwrap());
-        }
-        self.cluster.restart("host-1").unwrap();
+        restart_with(&mut self.cluster, from, to);
     }
+}
+
+/// Replaces text in the agent's command line, and starts it again.
+fn restart_with(cluster: &mut Cluster, from: &Path, to: &Path) {
+    for word in cluster.argv_mut("host-1") {
+        *word = word.replace(from.to_str().unwrap(), to.to_str().unwrap());
+    }
+    cluster.restart("host-1").unwrap();
 }
 
 fn run(command: &mut Command) {
@@ -400,6 +412,56 @@ async fn files_are_missed_though_no_agent_saw_their_last_task_end() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn files_that_were_deleted_between_a_reboot_and_the_agents_start_are_missed() {
+    for is_drained_before in [false, true] {
+        let mut host = Host::start().await;
+        let run = format!("../../private/tasks/{}/run", host.task.id);
+        let run = work_folder(&host.task).join(run);
+        host.cluster.kill("host-1").unwrap();
+        kill(keeper_of(&host.task)).await;
+        kill(host.task.pid.unwrap()).await;
+        // Its process now seems to be of another boot.
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap();
+        let mut stored = fs::read(&run).unwrap();
+        let at = stored.windows(boot.len()).position(|it| it == boot).unwrap();
+        stored[at] = b'x';
+        fs::write(run, stored).unwrap();
+        fs::remove_file(host.volume.join("rows")).unwrap();
+        if is_drained_before {
+            fs::File::open(&host.volume).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
+        host.cluster.restart("host-1").unwrap();
+        host.until_started_empty_if(is_drained_before).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_that_were_deleted_while_no_agent_ran_are_missed_unless_their_task_still_did() {
+    // Only a cgroup shows that the task had no process left.
+    for is_drained_before in [false, true].into_iter().filter(|it| *it || is_root()) {
+        let mut host = Host::start().await;
+        let (keeper, rows) = (keeper_of(&host.task), host.volume.join("rows"));
+        host.cluster.kill("host-1").unwrap();
+        if is_drained_before {
+            fs::remove_file(&rows).unwrap();
+        }
+        kill(host.task.pid.unwrap()).await;
+        // It leaves once it has written down its last task's end.
+        until_dead(keeper).await;
+        if !is_drained_before {
+            fs::remove_file(&rows).unwrap();
+            // The kernel's own stamp could share a tick with the keeper's.
+            fs::File::open(&host.volume)
+                .unwrap()
+                .set_modified(std::time::SystemTime::now())
+                .unwrap();
+        }
+        host.cluster.restart("host-1").unwrap();
+        host.until_started_empty_if(is_drained_before).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_mark_that_a_dying_agent_still_writes_does_not_land_under_the_next_task() {
     let host = Host::start().await;
     let writer = fs::File::open(host.volume.parent().unwrap()).unwrap();
@@ -467,6 +529,38 @@ async fn a_teardown_without_the_agents_task_dir_ends_and_deletes_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_second_teardown_deletes_the_volumes_of_a_moved_data_folder_but_not_for_its_copy() {
+    for is_torn_down_for_the_move in [true, false] {
+        let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+        scratch.submit(&cluster, "db", WRITER, "volumes = ['data']").await;
+        let volume = eventually("the start", async || scratch.lines("starts").pop()).await;
+        let tears_down = |cluster: &Cluster, data: &Path, flags: &[&str]| {
+            let mut teardown = cluster.command();
+            teardown.args(["agent-teardown", "--name=host-1", "--data-dir"]).arg(data);
+            teardown.args(flags).status().unwrap().success()
+        };
+        let old = cluster.node("host-1").data_dir.clone();
+        let [moved, copy] = ["moved", "copy"].map(|name| scratch.path(name));
+        cluster.kill("host-1").unwrap();
+        assert!(!is_torn_down_for_the_move || tears_down(&cluster, &old, &[]));
+        run(Command::new("mv").args([&old, &moved]));
+        restart_with(&mut cluster, &old, &moved);
+        settle(&cluster, "host-1", "after").await;
+        cluster.kill("host-1").unwrap();
+        assert!(tears_down(&cluster, &moved, &[]));
+
+        run(Command::new("cp").arg("-a").args([&moved, &copy]));
+        let is_copy_refused = !tears_down(&cluster, &copy, &["--with-volumes"]);
+        assert!(Path::new(&volume).join("rows").exists());
+        for _repeated in 0..2 {
+            assert!(tears_down(&cluster, &moved, &["--with-volumes"]));
+            assert!(!Path::new(&volume).exists());
+        }
+        assert!(is_copy_refused);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_has_lost_its_task_folder_is_killed_before_it_starts_again() {
     if !is_root() {
         return;
@@ -510,6 +604,24 @@ async fn a_keeper_whose_folder_is_deleted_kills_a_process_in_a_session_of_its_ow
     assert!(is_alive(pid));
     fs::remove_file(work_folder(&host.task).join("../../private/keeper.lock")).unwrap();
     until_dead(pid).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_daemon_whose_parent_has_exited_is_killed_before_its_replica_starts_in_a_new_folder() {
+    let mut host = Host::start().await;
+    let script =
+        "(setsid sh -c \"echo \\$\\$ >> $S/daemons; exec env -i sleep 999\" &); exec sleep 999";
+    host.scratch.submit(&host.cluster, "init", script, "volumes = ['data']").await;
+    let daemon = async |at: usize| host.scratch.lines("daemons").get(at)?.parse::<u32>().ok();
+    let first = eventually("the daemon", async || daemon(0).await).await;
+    host.cluster.kill("host-1").unwrap();
+    kill(keeper_of(&host.task)).await;
+    fs::rename(host.scratch.path("task"), host.scratch.path("lost")).unwrap();
+    host.cluster.restart("host-1").unwrap();
+    let second = eventually("the next daemon", async || daemon(1).await).await;
+    assert!(!is_alive(first) && is_alive(second));
+    host.cluster.stop().unwrap();
+    until_dead(second).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -320,3 +320,33 @@ async fn cut_input_does_not_end_for_a_reader_that_outlives_its_command() {
     client.kill().unwrap();
     client.wait().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_in_a_container_may_close_its_input_or_leave_it_to_a_reader() {
+    use common::cli::{self, exec};
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    let root = scratch.path("root");
+    for name in ["sh", "sleep", "setsid"] {
+        install(&format!("/bin/{name}"), &root, &format!("bin/{name}"));
+    }
+    let image = Image::import(&root, &[]);
+    let fields = format!("image = '{}'\nclass = 'reserved'\nmemory = '64MiB'", image.0);
+    scratch.submit(&cluster, "c", "echo up; exec sleep 600", &fields).await;
+    ready_task(&cluster, "c").await;
+    let passes = |script| cli::run(exec(&cluster, "c", script), "", "").code == 0;
+    eventually("the container", async || passes(":").then_some(())).await;
+
+    // The command ends as soon as the reader has begun, and the input never does.
+    let reader = "setsid sh -c ': > reads; read line; : > whole' <&3 > log 2>&1";
+    let script = format!("exec 3<&0; {reader} & until [ -e reads ]; do :; done");
+    let mut client = exec(&cluster, "c", &script);
+    let mut client = client.stdin(std::process::Stdio::piped()).spawn().unwrap();
+    let _unfinished = client.stdin.take();
+    assert!(client.wait().unwrap().success());
+
+    fs::write(scratch.path("input"), "x".repeat(300_000)).unwrap();
+    let mut client = exec(&cluster, "c", "exec < /dev/null; sleep 1; echo done");
+    let ran = client.stdin(fs::File::open(scratch.path("input")).unwrap()).output().unwrap();
+    let reader_waits = passes("test ! -e whole");
+    assert_eq!((ran.status.code(), &*ran.stdout, reader_waits), (Some(0), &b"done\n"[..], true));
+}

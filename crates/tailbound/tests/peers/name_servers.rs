@@ -30,6 +30,8 @@ struct NameServer {
     ignored: AtomicUsize,
     /// Ends the address of `roaming.test`, in 10.9.0.0/24. That name is answered slowly.
     roaming: AtomicU8,
+    /// Ends another address, which that name has first, unless it is 0.
+    stale: AtomicU8,
 }
 
 impl NameServer {
@@ -61,17 +63,18 @@ impl NameServer {
                 let is_host = is_ipv4 && question.starts_with(b"\x04host\x04test\0");
                 self.ignored.fetch_add(is_host.into(), SeqCst);
             } else {
-                let head = [0x81, 0x80, 0, 1, 0, is_ipv4.into(), 0, 0, 0, 0];
-                let address = match &question[1..] {
-                    name if name.starts_with(b"server") => SERVERS,
+                let mut addresses = match &question[1..] {
+                    name if name.starts_with(b"server") => vec![SERVERS],
                     name if name.starts_with(b"roaming") => {
                         std::thread::sleep(Duration::from_millis(50));
-                        [10, 9, 0, self.roaming.load(SeqCst)]
+                        [&self.stale, &self.roaming].map(|it| [10, 9, 0, it.load(SeqCst)]).into()
                     }
-                    _ => [127, 0, 0, 1],
+                    _ => vec![[127, 0, 0, 1]],
                 };
-                let record = if is_ipv4 { [RECORD, &address].concat() } else { Vec::new() };
-                let answer = [id, &head, question, &record];
+                addresses.retain(|it| is_ipv4 && it[3] != 0);
+                let head = [0x81, 0x80, 0, 1, 0, addresses.len() as u8, 0, 0, 0, 0];
+                let records = Vec::from_iter(addresses.iter().flat_map(|it| [RECORD, it].concat()));
+                let answer = [id, &head, question, &records];
                 socket.send_to(&answer.concat(), asker).unwrap();
             }
         }
@@ -178,6 +181,26 @@ async fn calls_follow_a_hosts_name_to_its_new_address() {
     run("ip address del 10.9.0.2/32 dev lo");
     assert!(!is_served(&cluster).await);
     roam_to(3);
+    until_served(&cluster).await;
+}
+
+#[tokio::test]
+async fn calls_reach_a_host_whose_name_keeps_a_dead_address() {
+    let scratch = Scratch::new();
+    let names = NameServer::start(&scratch);
+    run("ip address add 10.9.0.2/32 dev lo");
+    names.roaming.store(2, SeqCst);
+    let cluster = start_site_on("roaming", &scratch).await;
+    run("ip address del 10.9.0.2/32 dev lo");
+    // Packets to the old address now vanish, and give no error.
+    run("ip link add void type veth peer name void-end");
+    run("ip link set void arp off up");
+    run("ip link set void-end up");
+    run("ip route add 10.9.0.2/32 dev void");
+    assert!(!is_served(&cluster).await);
+    run("ip address add 10.9.0.3/32 dev lo");
+    names.stale.store(2, SeqCst);
+    names.roaming.store(3, SeqCst);
     until_served(&cluster).await;
 }
 

@@ -54,6 +54,30 @@ async fn root_does_not_restore_into_the_folder_of_another_users_server() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn root_makes_no_data_folder_inside_another_users_folder() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let mut cluster = hollow_cluster(1, 1).await;
+    let (home, backup) = (cluster.dir().join("home"), cluster.dir().join("backup"));
+    fs::write(&backup, cluster.client().snapshot().await.unwrap()).unwrap();
+    cluster.kill("server-1").unwrap();
+    fs::create_dir(&home).unwrap();
+    for owner in [4711, 0] {
+        std::os::unix::fs::chown(&home, Some(owner), None).unwrap();
+        let output = std::process::Command::new(&cluster.node("server-1").argv[0])
+            .args(["snapshot", "restore", backup.to_str().unwrap(), "--keep-authority"])
+            .args(["--data-dir", "new/data", "--advertise", "127.0.0.1"])
+            .current_dir(&home)
+            .output()
+            .unwrap();
+        let is_told = String::from_utf8_lossy(&output.stderr).contains("belongs to user 4711");
+        assert_eq!((output.status.success(), is_told), (owner == 0, owner != 0), "{output:?}");
+        assert_eq!(home.join("new").exists(), owner == 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_change_of_authority_that_was_cut_short_must_be_repeated() {
     let mut cluster = hollow_cluster(1, 1).await;
     let (tls, old) = (cluster.node("server-1").data_dir.join("tls"), cluster.dir().join("old"));

@@ -401,3 +401,25 @@ async fn a_rehearsal_takes_tokens_that_were_suspended_when_its_backup_was_saved(
     rehearsal.start(&cluster).until(200, "GET /v1/jobs", "").await;
     api.expect(401, "GET /v1/jobs", "").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_that_loses_a_change_of_admin_token_leaves_one_that_works() {
+    let mut cluster = hollow_cluster(3, 1).await;
+    let (api, survivor) = (Api::of(&cluster, "server-1"), Api::of(&cluster, "server-3"));
+    survivor.until(200, "GET /v1/tokens", "").await;
+    api.until(200, "POST /v1/revocations", r#"{"role": "relay", "name": "first"}"#).await;
+    until_stored(&cluster, "server-3", "relay/first").await;
+    cluster.kill("server-3").unwrap();
+    let next = new_admin(&api, "next").await;
+    next.until(200, "DELETE /v1/tokens/admin", "").await;
+    next.until(200, "POST /v1/revocations", r#"{"role": "relay", "name": "last"}"#).await;
+    until_stored(&cluster, "relay-1", "relay/last").await;
+    ["server-1", "server-2"].iter().for_each(|server| cluster.kill(server).unwrap());
+
+    let recovered = run_offline(&cluster, "server-3", &["--recover", "--servers", "1"]);
+    assert!(recovered.status.success(), "{recovered:?}");
+    cluster.restart("server-3").unwrap();
+    let admin = fs::read_to_string(cluster.node("server-3").data_dir.join("admin.token")).unwrap();
+    survivor.until(401, "GET /v1/tokens", "").await;
+    new_admin(&survivor.token(admin.trim()), "again").await.get("/v1/tokens").await;
+}

@@ -67,7 +67,9 @@ async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
         // No relay is left to say which tokens were revoked.
         let admin = fs::read_to_string(stored.join(folder).join("admin.token")).unwrap();
         api.token(admin.trim()).until(200, "POST /v1/cluster/resume-tokens", "").await;
-        let tokens = api.get("/v1/tokens").await;
+    }
+    if !first.is_empty() {
+        let tokens = api.until(200, "GET /v1/tokens", "").await;
         let names =
             tokens["tokens"].as_array().unwrap().iter().filter_map(|it| it["name"].as_str());
         let new = Vec::from_iter(names.filter(|name| name.starts_with("restore-")));

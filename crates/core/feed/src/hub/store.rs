@@ -53,7 +53,7 @@ fn minutes_share(max_bytes: usize) -> usize {
 }
 
 /// A few recent seconds of every job, which can be merged without holding up the history.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Excerpt {
     slices: Vec<(u64, Arc<Slice>)>,
     end: u64,

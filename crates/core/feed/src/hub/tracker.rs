@@ -260,6 +260,28 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic = "FRE-4"]
+    fn what_a_host_sent_long_ago_is_no_sign_of_life() {
+        let (replica, name): (_, HostName) = (Incarnation(1), "h1".parse().unwrap());
+        let (mut tracker, at) = (Tracker::new(replica), |s| Mono(0) + Duration::from_secs(s));
+        let mut silence_after = |sent, arrived| {
+            let holding = FromHost::Holding {
+                version: Version::default(),
+                interrupted: false,
+                heard: Some(Echo { replica, sent: at(sent) }),
+                can_move: true,
+                via: None,
+            };
+            let now = at(arrived);
+            tracker.hearing.handle_relay(now, LinkId(0), Some(now));
+            tracker.handle_host(now, LinkId(0), (name.clone(), Incarnation(7)), holding);
+            tracker.hearsay(now, &name).unwrap().silence
+        };
+        assert_eq!(silence_after(52, 52), Duration::ZERO);
+        assert!(silence_after(29, 56) >= SILENT_AFTER, "FRE-4");
+    }
+
+    #[test]
     fn a_replica_that_does_not_hear_a_host_learns_from_a_peer_which_agent_it_has() {
         let [mut deaf, mut peer] = [1, 2].map(|replica| Tracker::new(Incarnation(replica)));
         let (name, now): (HostName, _) = ("h1".parse().unwrap(), Mono(60_000_000_000));

@@ -18,11 +18,14 @@ impl Ledger {
         let (AccessChange::SetSecret(name, _) | AccessChange::RemoveSecret(name)) = change else {
             return Ok(());
         };
-        for job in
-            self.jobs.values().filter(|it| it.ended.is_none() && it.name().team() == name.team())
-        {
+        let check = |job: &Job| {
             let before_watch = job.previous_template().filter(|_| self.is_prolonged(job));
-            let earlier = [job.stable(), job.previous_sound_program(), before_watch];
+            // A job that has finished goes back only at a client's request.
+            let earlier = match job.ended {
+                None => [job.stable(), job.previous_sound_program(), before_watch],
+                Some(_) if job.stopped || !self.access.secrets.contains_key(name) => return Ok(()),
+                Some(_) => [job.previous_sound_program(), None, None],
+            };
             let earlier = earlier.into_iter().flatten().map(|it| &it.spec.template);
             for template in earlier.filter(|it| it.secret_names().any(|it| it == name.name())) {
                 let AccessChange::SetSecret(_, value) = change else {
@@ -37,8 +40,19 @@ impl Ledger {
                     },
                 )?;
             }
+            Ok(())
+        };
+        self.jobs
+            .values()
+            .filter(|it| it.name().team() == name.team())
+            .try_for_each(|it| check(it))?;
+        // Reading the records is too slow for a value that is renewed often.
+        match change {
+            AccessChange::RemoveSecret(_) => {
+                self.recorded_with(name.team(), name.name()).try_for_each(|it| check(&it))
+            }
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     fn change_access(&mut self, change: &AccessChange) -> Result<(), Refusal> {

@@ -176,3 +176,54 @@ fn a_job_that_was_sent_back_for_room_is_named_until_the_disk_has_its_reserve() {
     host.life.handle_disk_reserve();
     assert!(host.life.supervised().too_large.is_empty());
 }
+
+/// A replica with a `live` check that got `first` as its answer, and that a new agent adopts 12 s later.
+fn adopted_after(first: Reply) -> (Host, Mono) {
+    let task = with_check(task(Class::Reserved, false), Purpose::Live);
+    let mut host = Host::running(&task);
+    let started = host.now;
+    host.answer(Purpose::Live, first);
+    host.now = started + Duration::from_secs(12);
+    host.restart();
+    host.life.handle_running(
+        host.now,
+        ONE,
+        1,
+        Process { pid: 9, started, ports: Ports::default() },
+    );
+    host.assign(&[&task]);
+    (host, started)
+}
+
+#[test]
+fn a_new_agent_excuses_a_live_check_only_if_it_never_passed_in_this_launch() {
+    for (first, is_stopped) in [(Reply::Passed, true), (Reply::Refused, false)] {
+        let (mut host, _) = adopted_after(first);
+        host.answer(Purpose::Live, Reply::TimedOut);
+        assert_eq!(host.answer(Purpose::Live, Reply::TimedOut).contains("terminate"), is_stopped);
+        host.exited(1, Exit::Signal(9), false);
+        assert_eq!(host.wait(250), "1 launch");
+        host.started(2);
+        for _ in 0..3 {
+            let answer = Answer { purpose: Purpose::Live, reply: Reply::Refused };
+            host.life.handle_answer(host.now, ONE, 2, answer);
+            assert_eq!(host.wait(1000), "1 probe Live");
+            assert_eq!(host.life.unconfirmed(), []);
+        }
+    }
+}
+
+#[test]
+fn the_time_for_which_a_replica_may_have_hung_is_no_life() {
+    for (reply, is_alive) in [(Reply::TimedOut, false), (Reply::Passed, true)] {
+        let (mut host, started) = adopted_after(Reply::Passed);
+        assert_eq!(host.life.unconfirmed(), [(ONE, started)]);
+        host.answer(Purpose::Live, reply.clone());
+        assert_eq!(host.life.unconfirmed().is_empty(), is_alive);
+        host.answer(Purpose::Live, reply);
+        host.life.handle_watched(host.now);
+        host.exited(1, Exit::Code(1), false);
+        let Supervised { lasted, crashes, .. } = host.life.supervised();
+        assert_eq!((lasted.contains(&ONE), crashes[&ONE]), (is_alive, 1));
+    }
+}

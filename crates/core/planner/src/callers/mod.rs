@@ -3,11 +3,13 @@
 //! Every server gets the routers' reports, so a new leader has the same evidence. No report is no
 //! evidence: a job that nobody calls through a router has none.
 
+mod dilution;
 mod unanswered;
 mod verdict;
 
 use std::{collections::BTreeMap, hash::Hash, sync::Arc, time::Duration};
 
+pub use dilution::undiluted;
 use tailbound_ledger::{Host, Job, Task};
 use tailbound_model::{JobId, Mono, Quantile, TaskId};
 use tailbound_wire::{CallCounts, CallReport, CallStats, CallerId, Reach};

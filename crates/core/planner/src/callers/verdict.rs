@@ -6,7 +6,7 @@ use tailbound_ledger::{Job, Task};
 use tailbound_model::{Measure, Mono, PromiseState, Quantile, counted};
 use tailbound_wire::{CallCounts, CallStats, CallerId};
 
-use super::{LATELY, PERIOD, Period, quantiles};
+use super::{LATELY, PERIOD, Period, quantiles, undiluted};
 use crate::Survey;
 
 /// A promise is judged on its callers' requests of this time.
@@ -80,9 +80,13 @@ impl<'a> Survey<'a> {
             })
         };
         let Some((is_broken, misses)) = quantiles(job).filter_map(judge).max() else {
-            let seen = self.callers_of_job(job).filter(|it| it.failing_for > it.reached_by)?;
-            let callers = counted(seen.failing_for, "calling host");
-            return Some((PromiseState::AtRisk, format!("{callers} cannot get an answer from it")));
+            let seen = self.callers_of_job(job).filter(|it| it.failing_for > it.reached_by);
+            let callers = seen.map(|it| counted(it.failing_for, "calling host"));
+            let reason = callers.map(|it| format!("{it} cannot get an answer from it"));
+            return Some((
+                PromiseState::AtRisk,
+                reason.or_else(|| self.diluted_misses(job, &all))?,
+            ));
         };
         let fault = if 2 * all.total().failed > misses.0 { "failed" } else { "were late" };
         let (share, seconds) = (percent(misses), JUDGED.as_secs());
@@ -90,6 +94,22 @@ impl<'a> Survey<'a> {
         let is_broken = is_broken && job.spec().template.measure != Measure::Spans;
         let state = if is_broken { PromiseState::Broken } else { PromiseState::AtRisk };
         Some((state, format!("{share} of its callers' requests {fault} in the last {seconds} s")))
+    }
+
+    /// Says so if `all` meet a target only thanks to requests that the job's hosts leave out.
+    fn diluted_misses(&self, job: &Job, all: &CallStats) -> Option<String> {
+        quantiles(job).find_map(|(target, quantile)| {
+            let misses = misses_without(all, outlier(all, (target, quantile)), target);
+            let share = (misses.0 > 1).then(|| self.counted_share(job))??;
+            let (missed, requests) = undiluted(misses, share);
+            quantile.is_over(missed, requests).then(|| {
+                format!(
+                    "{missed} of its callers' requests were late or failed in the last {} s, which is \
+                     too many if its `spans` filter counts them",
+                    JUDGED.as_secs()
+                )
+            })
+        })
     }
 
     /// [`Survey::callers_blame_version`], if callers have had misses at this replica of that version.
@@ -111,8 +131,11 @@ impl<'a> Survey<'a> {
         quantiles(job).find_map(|(target, quantile)| {
             let outlier = outlier(&new, (target, quantile));
             let [new, old] = [&new, &old].map(|stats| misses_without(stats, outlier, target));
-            let both = (new.0.saturating_add(old.0), new.1.saturating_add(old.1));
-            quantile.is_outlier(new, both).then(|| {
+            let is_worse = |share| {
+                let [new, old] = [new, old].map(|it| undiluted(it, share));
+                quantile.is_outlier(new, (new.0.saturating_add(old.0), new.1.saturating_add(old.1)))
+            };
+            (is_worse(1.0) || new.0 > 1 && self.counted_share(job).is_some_and(is_worse)).then(|| {
                 let [new, old] = [new, old].map(percent);
                 format!("callers found {new} of its requests late or failed, and {old} of the older version's")
             })

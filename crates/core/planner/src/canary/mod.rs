@@ -313,7 +313,7 @@ impl Planner {
             return self.promote(survey, job, format!("on request; {reason}"));
         }
         let failed = job.failed_version.as_deref().filter(|_| job.rollout == Rollout::Failed);
-        let failed = failed.or(job.undone_failure().map(|(failed, _)| failed));
+        let failed = failed.or(job.undone_failure());
         if failed.is_none() && job.notes.last().is_some_and(|note| note.promoted) {
             return Ok(vec![Change::Job(JobChange::Confirm(job.id))]);
         }

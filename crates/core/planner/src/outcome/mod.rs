@@ -5,7 +5,7 @@ mod versions;
 
 use std::collections::BTreeSet;
 
-use tailbound_ledger::{BatchRun, Host, HostId, Job, Ledger, Standing};
+use tailbound_ledger::{BatchRun, Host, HostId, Job, Ledger, Rollout, Standing};
 use tailbound_model::{TaskState, grouped};
 
 use crate::Survey;
@@ -51,10 +51,12 @@ impl Awaited {
         Self::Overlapping(job.runs().iter().fold(id, joins))
     }
 
-    /// The job's latest work. While the version that undid a failed rollout is current, that is the failed one.
+    /// The job's latest work. After an automatic rollback, that is the version that it undid, unless it has failed too.
     pub fn latest(job: &Job) -> Self {
-        let undone = job.undone_failure().filter(|_| !job.spec().shape.is_batch());
-        Self::of_version(job, undone.map_or(job.current.version, |(failed, _)| failed.version))
+        let undone = job
+            .undone_version()
+            .filter(|_| !job.spec().shape.is_batch() && job.rollout != Rollout::Failed);
+        Self::of_version(job, undone.unwrap_or(job.current.version))
     }
 }
 

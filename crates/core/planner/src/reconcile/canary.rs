@@ -5,7 +5,7 @@ use tailbound_ledger::{
 };
 use tailbound_model::Class;
 
-use super::{Duty, advance::QUEUE_PATIENCE, roster::Roster, step};
+use super::{Duty, advance::QUEUE_PATIENCE, rollout::has_a_host, roster::Roster, step};
 use crate::{CanaryState, Planner, Survey, canary::places_kept, measured::Replica};
 
 /// A hold may last for hours, so replicas still leave bad hosts, and a surge still adds some. Sizes
@@ -16,6 +16,16 @@ pub(super) const UPKEEP: [Duty; 3] =
 /// Whether its host can keep a replica that fills no place.
 pub(super) fn may_stay(Replica { task, host, .. }: &Replica) -> bool {
     !host.draining && (task.class != Class::Guaranteed || host.sickness().is_none())
+}
+
+/// Whether an old replica's own file rules out its host, and allows another. In cluster version 1 such
+/// a replica is never moved.
+fn lacks_a_label(survey: &Survey, job: &Job, Replica { task, host, .. }: &Replica) -> bool {
+    survey.ledger.cluster_version() >= 2
+        && job.stable().is_some_and(|old| {
+            survey.ledger.missing_label_for(Some(task), host, &old.spec).is_some()
+                && has_a_host(survey, old)
+        })
 }
 
 impl Roster<'_> {
@@ -31,7 +41,9 @@ impl Roster<'_> {
         old.retain(|it| job.awaits_promotion(it.task) && it.host.standing == Standing::Present);
         let is_unsettled = |index| {
             let mut beside = old.iter().filter(|it| it.task.index == index).peekable();
-            beside.peek().is_none() || beside.any(|it| it.task.leaving || !may_stay(it))
+            beside.peek().is_none()
+                || beside
+                    .any(|it| it.task.leaving || !may_stay(it) || lacks_a_label(survey, job, it))
         };
         let lent = !takes_the_place && (0..stage.replicas.min(stage.kept)).any(is_unsettled);
         // The change also queues the empty places anew, the canaries' first.

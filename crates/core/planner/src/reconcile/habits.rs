@@ -16,11 +16,22 @@ use crate::Survey;
 /// One crash may be a mishap.
 const MAX_CRASHES: u8 = 2;
 
-/// What this leader has seen in each rollout. The log has it instead, from cluster version 2 on.
+/// What this leader has seen in each rollout. From cluster version 2 on, the log has the habits too.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct SeenHabits(BTreeMap<JobId, Habits>);
+pub(crate) struct SeenHabits(BTreeMap<JobId, Seen>);
+
+#[derive(Clone, Copy, Debug)]
+struct Seen {
+    habits: Habits,
+    excuse: Option<f32>,
+}
 
 impl SeenHabits {
+    /// The share of misses that the job's old replicas excused in a successor, when last measured.
+    pub(super) fn excuse(&self, job: &Job) -> Option<f32> {
+        self.0.get(&job.id)?.excuse
+    }
+
     /// Looks at the job's old replicas, if another program is replacing them.
     pub(super) fn observe(&mut self, survey: &Survey, job: &Job) -> Option<Habits> {
         // Replicas of one program may differ, as an active one and its standby do.
@@ -45,8 +56,9 @@ impl SeenHabits {
             };
             task.was_ready() && closed.contains(&task.id) && survey.since(task.since) >= needed
         };
+        let seen = self.0.get(&job.id).copied();
         let mut known =
-            [survey.ledger.course(job).habits].into_iter().chain(self.0.get(&job.id).copied());
+            [survey.ledger.course(job).habits].into_iter().chain(seen.map(|it| it.habits));
         let mut habits = known.find(|it| it.revision == old.revision).unwrap_or_default();
         habits.revision = old.revision;
         habits.listened |= listens;
@@ -54,7 +66,12 @@ impl SeenHabits {
         habits.crashed |= any(&|task, digest| {
             digest.supervised.crashes.contains_key(&task.id) && survey.since(task.since) < DEADLINE
         });
-        if self.0.insert(job.id, habits).is_none() {
+        let excuse = job.spec().template.promise.as_ref().and_then(|promise| {
+            let replicas = survey.replicas(job).into_iter();
+            let old = replicas.filter(|it| job.is_stable(it.task) && it.measured.is_some());
+            old.map(|it| it.lapses().excuse(promise)).reduce(f32::max).or_else(|| seen?.excuse)
+        });
+        if self.0.insert(job.id, Seen { habits, excuse }).is_none() {
             self.0.retain(|id, _| survey.ledger.job(*id).is_some_and(|it| !it.stopped));
         }
         Some(habits)

@@ -117,7 +117,8 @@ impl Planner {
         } else {
             let habits = self.habits.observe(&survey, job);
             let old_listened = habits.is_some_and(|it| it.listened && !it.had_standby);
-            let roster = Roster { old_listened, ..Roster::new(&survey, job) };
+            let old_excuse = self.habits.excuse(job);
+            let roster = Roster { old_listened, old_excuse, ..Roster::new(&survey, job) };
             self.tend(&survey, &mut transaction, &roster);
             canary::record_evidence(&survey, &mut transaction, job);
             roster.record_bouts(&survey, &mut transaction);

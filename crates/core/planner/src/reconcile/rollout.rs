@@ -195,7 +195,7 @@ fn failure<'r, 'a>(
     }
 }
 
-fn has_a_host(survey: &Survey, release: &Release) -> bool {
+pub(super) fn has_a_host(survey: &Survey, release: &Release) -> bool {
     let mut hosts = survey.ledger.hosts_after("");
     hosts.any(|host| host.is_open() && survey.ledger.missing_label(host, &release.spec).is_none())
 }

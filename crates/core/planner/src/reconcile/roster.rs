@@ -25,6 +25,8 @@ pub(super) struct Roster<'a> {
     pub(super) has_traffic: bool,
     /// Whether the version that is being replaced is known to have opened its port.
     pub(super) old_listened: bool,
+    /// The share of misses that its replicas excused in a successor, if this leader saw any.
+    pub(super) old_excuse: Option<f32>,
 }
 
 /// Says why `replica` does not fill its place.
@@ -118,6 +120,7 @@ impl<'a> Roster<'a> {
             bar: bar.or(survey.ledger.course(job).bar),
             has_traffic: count > 0,
             old_listened: false,
+            old_excuse: None,
         }
     }
 

@@ -168,6 +168,7 @@ impl Roster<'_> {
                 && shown
                 && u32::from(resident.budget.good_for) >= PROOF_WINDOWS
                 && !self.owes_good_windows(survey, replica)
+                && !self.may_be_lucky(survey, replica)
         })
     }
 
@@ -201,7 +202,7 @@ impl Roster<'_> {
         }
         match self.predecessor(replica) {
             Some(Reason::Outdated) if is_new_program(self.job) => false,
-            None if !self.has_to_match_the_old() => true,
+            None if !self.has_to_match_the_old() || !self.is_new(replica) => true,
             _ => {
                 let lapses = replica.lapses();
                 let has_lapsed = match self.has_to_match_the_old() && is_new_program(self.job) {
@@ -220,19 +221,41 @@ impl Roster<'_> {
     /// Whether it misses more than the promise allows, and the one that it replaces does not. Its host
     /// finds no breach if requests are few.
     fn alone_keeps_missing(&self, replica: &Replica) -> bool {
-        let Some(promise) = &self.job.spec().template.promise else { return false };
-        let misses = |it: &Replica| it.lapses().exceed(promise);
-        let mut old = self
-            .outgoing()
-            .filter(|(it, _)| it.task.index == replica.task.index && it.task.id != replica.task.id);
-        misses(replica) && !old.any(|(it, _)| misses(it))
+        let promise = self.job.spec().template.promise.as_ref();
+        promise.is_some_and(|it| replica.lapses().exceed(it))
+            && self.does_worse(replica).unwrap_or(true)
+    }
+
+    /// Whether its good windows may be chance, given what it missed before them. If requests are few,
+    /// even a replica that fails most of them soon has a good run.
+    fn may_be_lucky(&self, survey: &Survey, replica: &Replica) -> bool {
+        let has_time = survey.since(replica.task.since) <= deadline(self.job);
+        (has_time && replica.lapses().are_fresh() || self.alone_keeps_missing(replica))
+            && self.does_worse(replica) == Some(true)
+    }
+
+    /// Whether the misses of the replica that it replaces are no excuse for its own, if those are known.
+    fn does_worse(&self, replica: &Replica) -> Option<bool> {
+        let promise = self.job.spec().template.promise.as_ref()?;
+        let old = self.predecessors(replica).filter(|(it, _)| it.measured.is_some());
+        let excuse = old.map(|(it, _)| it.lapses().excuse(promise)).reduce(f32::max);
+        Some(replica.lapses().share() >= excuse.or(self.old_excuse)?)
+    }
+
+    /// The replicas that wait for this one to take their place.
+    fn predecessors(&self, replica: &Replica) -> impl Iterator<Item = &(Replica<'_>, Reason)> {
+        let (id, index) = (replica.task.id, replica.task.index);
+        self.outgoing().filter(move |(it, _)| it.task.index == index && it.task.id != id)
     }
 
     /// Why the replica that waits for this one to take its place has to go.
     pub(super) fn predecessor(&self, replica: &Replica) -> Option<Reason> {
-        let Replica { task, .. } = replica;
-        let mut older = self.outgoing();
-        older.find(|(it, _)| it.task.index == task.index && it.task.id != task.id).map(|it| it.1)
+        self.predecessors(replica).next().map(|it| it.1)
+    }
+
+    /// Whether it is not one of the old replicas that serve during a canary.
+    fn is_new(&self, replica: &Replica) -> bool {
+        !self.job.is_held(replica.task.index) || self.job.is_canary(replica.task)
     }
 
     /// A first version or a rollback is not held to its tail, and is marked broken instead.
@@ -279,8 +302,7 @@ impl Roster<'_> {
         if let Some(evidence) = self.crash_loop(survey, replica) {
             return Verdict::Failed(evidence);
         }
-        let is_new = !self.job.is_held(replica.task.index) || self.job.is_canary(replica.task);
-        let is_on_trial = is_new && self.is_held_to_the_promise();
+        let is_on_trial = self.is_new(replica) && self.is_held_to_the_promise();
         let breaches = replica.is_breaching() || replica.lapses().are_a_breach();
         if is_on_trial && self.bar != Some(Bar::Breached) && breaches {
             let evidence = describe(replica);

@@ -225,3 +225,57 @@ fn routers_are_told_which_replicas_of_a_new_version_have_yet_to_prove_themselves
     world.run(30);
     assert_eq!(on_trial(&world), []);
 }
+
+/// One second of one caller.
+fn hanging(failed: u64, requests: u64) -> CallStats {
+    let counts = CallCounts { requests, failed, ..CallCounts::default() };
+    Caller { id: CallerId(0), reach: Reach::Reached, counts }.into()
+}
+
+/// Its hosts count 300 requests a second.
+fn filtered(filter: &str) -> (World, String) {
+    let (mut world, job) = (World::new(3, 8.0), format!("{WEB}; spans = {{ {filter} }}"));
+    world.programs.insert("web", HEALTHY);
+    world.accept(&job);
+    world.run(60);
+    (world, job)
+}
+
+#[test]
+fn calls_that_a_spans_name_leaves_out_do_not_keep_a_promise_holding() {
+    for (filter, hung, state) in [
+        ("include = ['page']", 150, PromiseState::AtRisk),
+        ("exclude = ['ping']", 150, PromiseState::AtRisk),
+        ("include = ['page']", 1, PromiseState::Holding),
+        ("include = ['/page']", 150, PromiseState::Holding),
+    ] {
+        let (mut world, _) = filtered(filter);
+        for _ in 0..12 {
+            world.run(1);
+            let services = [(world.job("web").id, hanging(hung, 30_000))].into();
+            world.fleet.observe_calls(&CallReport { services, ..CallReport::default() }, world.now);
+        }
+        assert_eq!(world.survey().assess(world.job("web")).state, Some(state), "{filter} {hung}");
+    }
+}
+
+#[test]
+fn calls_that_a_spans_name_leaves_out_do_not_prove_a_version_that_hangs() {
+    for (at_old, at_new, is_undone) in [(0, 50, true), (0, 1, false), (50, 50, false)] {
+        let (mut world, job) = filtered("include = ['page']");
+        let old = world.tasks("web")[0].revision;
+        world.accept(&format!("{job}; env = {{ V = '2' }}"));
+        for _ in 0..120 {
+            let mut report = CallReport::default();
+            for task in world.tasks("web") {
+                let seen = hanging(if task.revision == old { at_old } else { at_new }, 10_000);
+                report.services.entry(task.job).or_default().merge(&seen);
+                report.replicas.insert(task.id, seen);
+            }
+            world.fleet.observe_calls(&report, world.now);
+            world.run(1);
+        }
+        assert_eq!(world.job("web").failed_version.is_some(), is_undone, "{at_old} {at_new}");
+        assert!(world.tasks("web").iter().all(|it| (it.revision == old) == is_undone));
+    }
+}

@@ -1,8 +1,8 @@
 //! A canary is promoted only on evidence, a worse one is undone, and the old version serves meanwhile.
 
-use tailbound_ledger::{Intent, Outcome, Rollout};
+use tailbound_ledger::{Change, HostChange, Intent, Outcome, Rollout};
 use tailbound_planner::{CanaryState, Request};
-use tailbound_wire::{CallCounts, CallReport, Caller, CallerId, Doubt, Reach};
+use tailbound_wire::{CallCounts, CallReport, Caller, CallerId, Doubt, Hello, Reach};
 
 use crate::{
     turns::{TOLD, drain, programs, serving, tell},
@@ -484,4 +484,40 @@ fn a_best_effort_canary_can_be_promoted_after_minutes() {
     world.return_between_patrols();
     world.run(90);
     assert_eq!(programs(&world), ["v2"; 4]);
+}
+
+#[test]
+fn a_stop_first_canary_starts_though_an_old_replica_that_was_just_added_is_in_breach() {
+    let fields = "promise; replace = 'stop-first'";
+    let mut world = serving(5, &format!("{fields}; replicas = 2; max_replicas = 2"));
+    world.programs.insert("v1", Program { failed: 50, ..HEALTHY });
+    world.programs.insert("v2", HEALTHY);
+    world.accept(&format!("web v2; {fields}; replicas = 3; max_replicas = 3; canary.replicas = 2"));
+    // The others keep the promise, and so set the bar.
+    for host in world.ready("web") {
+        world.on_host.insert(host, HEALTHY);
+    }
+    world.run_until(80, |world| {
+        world.tasks("web").iter().any(|it| it.revision == 2 && it.was_ready())
+    });
+}
+
+#[test]
+fn the_old_replica_beside_a_canary_leaves_a_host_that_lost_its_label_if_another_has_it() {
+    for hosts in [4, 2] {
+        let fields = "class = 'reserved'; replace = 'start-first'; cpu = 0.1; replicas = 2";
+        let mut world = serving(hosts, &format!("{fields}; require.zone = 'a'"));
+        world.accept(&format!("web v2; {fields}; require.zone = 'b'; canary = {{}}"));
+        world.run(10);
+        let beside = world.tasks("web").into_iter().find(|it| it.index == 0).unwrap();
+        let mut hello = Hello::clone(&world.ledger.host(beside.host).hello);
+        hello.labels.insert("zone".into(), "c".into());
+        (hello.incarnation.0, hello.alive) = (2, None);
+        world.commit(Change::Host(HostChange::Register(hello)));
+        world.run(1);
+        world.run_checking(30, |world| assert!(count(world, "v1") >= 2));
+        assert_eq!(world.tasks("web").iter().any(|it| it.host == beside.host), hosts == 2);
+        assert_eq!((count(&world, "v1"), count(&world, "v2")), (2, 1));
+        assert!(world.job("web").canary.as_ref().is_some_and(|it| !it.lent));
+    }
 }

@@ -20,6 +20,7 @@ mod hosts;
 mod hot_hosts;
 mod listed;
 mod load_tests;
+mod luck;
 mod needs;
 mod outcomes;
 mod overpacked;

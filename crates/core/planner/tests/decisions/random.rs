@@ -195,7 +195,7 @@ fn disturb_canaries(world: &mut World, rng: &mut SmallRng) {
 #[test]
 fn canaries_keep_to_their_places_through_the_same_and_every_place_is_served() {
     let mut promoted = 0;
-    for seed in (0..SEEDS / 2).chain(3700..3750) {
+    for seed in (0..SEEDS / 2).chain(3700..3750).chain([11061]) {
         let mut world = after_a_storm(seed, disturb_canaries);
         world.run(50);
         // A promotion may displace another job's best-effort replicas.

@@ -1,6 +1,6 @@
 //! A rollback goes to the last good version of another program, whatever came between.
 
-use tailbound_ledger::{AccessChange, Change, Outcome, Rollout, RolloutChange};
+use tailbound_ledger::{AccessChange, Change, Command, Outcome, Rollout, RolloutChange};
 use tailbound_model::Secret;
 use tailbound_planner::{Awaited, Request};
 
@@ -286,6 +286,41 @@ fn a_rollback_after_a_failed_file_that_only_added_replicas_undoes_that_file_alon
 }
 
 #[test]
+fn a_clients_rollback_of_a_failed_version_is_the_latest_work() {
+    let mut world = after_a_failed_addition(submit("web v2; replicas = 3"));
+    let command = world.plan(&Request::Rollback { job: "web".parse().unwrap(), to: None });
+    world.commit(Command { by: Some("ann".into()), ..command });
+    world.run(20);
+    assert_eq!(Awaited::latest(world.job("web")), Awaited::Version(4));
+    assert!(world.job("web").undone_failure().is_none());
+    assert!(roll_back_to(&mut world, None).unwrap_err().contains("--to 1"));
+}
+
+#[test]
+fn an_automatic_rollback_that_has_failed_still_counts_as_the_deploys_undoing() {
+    for recovers in [false, true] {
+        let mut world = serving(2, "class = 'reserved'");
+        world.accept("web v2; class = 'reserved'");
+        world.run(80);
+        let broken = Program { starts: false, ..IDLE };
+        world.programs.extend([("v2", broken), ("v3", broken)]);
+        world.accept("web v3; class = 'reserved'");
+        world.run_until(200, |world| world.job("web").failure_of(4).is_some());
+        if recovers {
+            world.programs.insert("v2", IDLE);
+            world.run_until(100, |world| world.job("web").rollout == Rollout::Complete);
+        }
+        let failed = if recovers { 3 } else { 4 };
+        assert_eq!(Awaited::latest(world.job("web")), Awaited::Version(failed));
+        let refusal = roll_back_to(&mut world, None).unwrap_err();
+        assert!(refusal.contains("version 3 failed") && refusal.contains("--to 1"), "{refusal}");
+        assert_eq!(refusal.contains("has failed too"), !recovers);
+        assert_eq!(roll_back_to(&mut world, Some(1)), Ok(()));
+        assert_eq!(runs(&world), "v1");
+    }
+}
+
+#[test]
 fn a_scale_or_a_file_that_mends_a_failed_version_is_the_latest_work() {
     for mending in [scale(2), submit("web v2; replicas = 2")] {
         let mut world = after_a_failed_addition(scale(3));
@@ -372,6 +407,32 @@ fn a_secret_is_kept_for_a_rollback_that_passes_over_failed_batch_versions() {
         assert!(matches!(deletion, Outcome::Refused(_)));
         assert!(roll_back(&mut world));
         assert_eq!(world.job("web").spec().template.command, ["good"]);
+    }
+}
+
+#[test]
+fn a_finished_job_keeps_the_secret_of_its_next_rollback_until_it_is_stopped() {
+    for (seconds, is_stopped) in [(1, false), (3600, false), (1, true), (3600, true)] {
+        let mut world = crate::pipelines::world();
+        for (program, name) in [("ok", "oldest"), ("ok", "old"), ("bad", "new")] {
+            let set = AccessChange::SetSecret(name.parse().unwrap(), Secret::new("text"));
+            world.request(Request::Access(set));
+            let fields = format!("tasks = 1; retries = 0; secrets = {{ KEY = '{name}' }}");
+            world.accept(&format!("web {program}; {fields}"));
+            world.run(5);
+        }
+        world.skip(seconds);
+        if is_stopped {
+            world.request(Request::Stop { job: "web".parse().unwrap() });
+            world.skip(seconds);
+        }
+        assert_eq!(world.ledger.has_only_record("web"), seconds > 1);
+        for name in ["oldest", "old", "new"] {
+            let deletion = Request::Access(AccessChange::RemoveSecret(name.parse().unwrap()));
+            let is_deleted = matches!(world.request(deletion), Outcome::Accepted(_));
+            assert_eq!(is_deleted, is_stopped || name != "old", "{name} after {seconds} s");
+        }
+        assert_eq!(roll_back(&mut world), !is_stopped);
     }
 }
 

@@ -93,3 +93,23 @@ fn a_rollback_keeps_the_present_certificate_if_the_earlier_one_has_become_unusab
         assert_eq!(spec.expose[0].tls, left.parse().ok());
     }
 }
+
+#[test]
+fn a_scale_or_a_restart_puts_in_no_certificate_that_a_rollback_held_back() {
+    let job = || "web".parse().unwrap();
+    for request in [Request::Scale { job: job(), replicas: 2 }, Request::Restart { job: job() }] {
+        let mut world = World::new(1, 8.0);
+        for name in ["old", "new"] {
+            let set = AccessChange::SetSecret(name.parse().unwrap(), Secret::new(name));
+            world.request(Request::Access(set));
+            world.accept(&format!("web {name}; expose = {{ host = '{name}', tls = '{name}' }}"));
+            world.run(10);
+        }
+        world.fleet.certificate_check = Some(|_, _, _| Err("it expired".into()));
+        for request in [Request::Rollback { job: job(), to: None }, request] {
+            assert!(matches!(world.request(request), Outcome::Accepted(_)));
+            world.run(10);
+            assert_eq!(world.ledger.routes_of(&job())[0].tls, "new".parse().ok());
+        }
+    }
+}

@@ -165,6 +165,24 @@ fn a_rebooted_hosts_dead_replica_stays_withdrawn_through_a_silence_of_all_while_
 }
 
 #[test]
+#[should_panic = "FRE-5"]
+fn a_server_that_starts_after_a_hosts_reboot_does_not_list_its_dead_replica() {
+    let world = serving(3, 3, LIGHT, "");
+    let task = world.tasks("web").remove(0);
+    let rebooted = world.ledger.host(task.host).name();
+    let heard = |name: &HostName| {
+        let registered = world.host(name.as_str()).hello.incarnation;
+        Some(Incarnation(registered.0 + u64::from(name == rebooted)))
+    };
+    let is_listed = |before| {
+        let silences = world.survey().silences(&before, Absences::new(), [].into(), heard);
+        endpoints(&world, &silences).contains(&task.id)
+    };
+    assert!(!is_listed(first_look(&world, &[Absence::Own])));
+    assert!(!is_listed(Silences::default()), "FRE-5");
+}
+
+#[test]
 fn a_lost_host_that_reboots_has_its_dead_replica_listed_at_no_step_of_its_return() {
     for (replicas, is_witnessed) in [(1, true), (3, true), (1, false)] {
         let mut world = serving(3, replicas, HEAVY, "; volumes = ['data']");

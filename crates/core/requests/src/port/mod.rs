@@ -147,6 +147,8 @@ pub struct Traffic {
     pub listens: bool,
     /// No request has been missed since this.
     pub whole_since: Mono,
+    /// The last moment at which the agent had yet to begin reading packets.
+    pub untapped: Mono,
 }
 
 /// The least and the most that a task's targets allow a request.

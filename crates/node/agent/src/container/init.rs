@@ -8,7 +8,7 @@ use std::{
     mem::MaybeUninit,
     os::unix::process::{CommandExt, ExitStatusExt},
     path::Path,
-    process::{ExitCode, ExitStatus},
+    process::{Command, ExitCode, ExitStatus},
     time::{Duration, Instant},
 };
 
@@ -42,6 +42,16 @@ pub fn mask_signals(how: libc::c_int) -> libc::sigset_t {
         libc::sigprocmask(how, all.as_ptr(), std::ptr::null_mut());
         all.assume_init()
     }
+}
+
+/// Runs `command` to its end with no signal blocked, whatever the caller blocks.
+pub fn run_unmasked(command: &mut Command) -> io::Result<ExitStatus> {
+    let unblock = || {
+        mask_signals(libc::SIG_UNBLOCK);
+        Ok(())
+    };
+    // SAFETY: `unblock` takes no lock.
+    unsafe { command.pre_exec(unblock) }.status()
 }
 
 /// Tells process 1 of the task's `timeout`, which its wait for other processes must not use up.
@@ -78,12 +88,7 @@ pub fn run(bundle: &Path, name: &str) -> anyhow::Result<ExitCode> {
     runc.arg("--log").arg(bundle.join("runc.log"));
     runc.args(["--log-format=json", "run", "--detach", "--bundle"]).arg(bundle);
     runc.arg("--pid-file").arg(bundle.join(PID_FILE)).arg(name);
-    let unblock = || {
-        mask_signals(libc::SIG_UNBLOCK);
-        Ok(())
-    };
-    // SAFETY: `unblock` takes no lock.
-    let started = unsafe { runc.pre_exec(unblock) }.status().context("cannot run runc")?;
+    let started = run_unmasked(&mut runc).context("cannot run runc")?;
     if !started.success() {
         return Ok(code_of(started));
     }

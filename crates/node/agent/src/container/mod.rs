@@ -200,7 +200,8 @@ fn runc(bundle: &Path) -> Command {
 
 /// Runs `words` in the task's container, confined as its command is. The caller must have entered the
 /// namespaces of its [`init`], and deletes the two files afterwards. A `terminal` is the kind and the
-/// size of standard input.
+/// size of standard input. Without one, runc exits once the command has started: only so does it hand
+/// over the caller's own streams, in place of pipes that it copies and closes.
 pub fn exec_command(
     (folder, task): (&Folder, TaskId),
     (pid_file, process_file): (&Path, &Path),
@@ -212,7 +213,7 @@ pub fn exec_command(
     fs::write(process_file, bundle::another_process(spec, words, terminal)?.to_string())?;
     let mut runc = runc(&bundle);
     runc.args(["exec", "--pid-file"]).arg(pid_file).arg("--process").arg(process_file);
-    runc.arg(name(folder, task));
+    runc.args(terminal.is_none().then_some("--detach")).arg(name(folder, task));
     Ok(runc)
 }
 

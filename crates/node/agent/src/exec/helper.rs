@@ -29,6 +29,7 @@ use tailbound_isolation::{Invitation, Joiner};
 use tailbound_model::TaskId;
 
 use crate::{
+    brand::Brand,
     container::{self, init},
     folder::Folder,
     keeper::{self, Launched},
@@ -55,6 +56,7 @@ pub(super) struct Orders {
     pub term: Option<String>,
     pub group: Invitation,
     pub agent: u32,
+    pub brand: Option<Brand>,
 }
 
 impl Orders {
@@ -78,6 +80,8 @@ struct Helper {
     folder: Folder,
     /// Those that the command's own process enters.
     namespaces: Vec<File>,
+    /// Where runc names the command's process.
+    pid_file: PathBuf,
 }
 
 pub fn run(folder: &Folder, words: &[String]) -> Result<ExitCode> {
@@ -105,7 +109,8 @@ pub fn run(folder: &Folder, words: &[String]) -> Result<ExitCode> {
     for stream in [io::stdin().as_fd(), io::stdout().as_fd(), io::stderr().as_fd()] {
         std::os::unix::fs::fchown(stream, orders.user, orders.user)?;
     }
-    let helper = Helper { orders, main, folder: folder.clone(), namespaces };
+    let pid_file = folder.bundle(task).join(format!("exec-{}", std::process::id()));
+    let helper = Helper { orders, main, folder: folder.clone(), namespaces, pid_file };
     let command = helper.command(words)?;
     let (moved, mut tell_moved) = io::pipe()?;
     let child = fork(|| {
@@ -155,7 +160,7 @@ impl Helper {
             let size = term.map(|_| rustix::termios::tcgetwinsize(io::stdin())).transpose()?;
             return container::exec_command(
                 (&self.folder, self.orders.task),
-                (&self.pid_file(), &self.process_file()),
+                (&self.pid_file, &self.process_file()),
                 term.zip(size),
                 words,
             );
@@ -174,8 +179,10 @@ impl Helper {
         mut moved: io::PipeReader,
     ) -> Result<Infallible> {
         moved.read_exact(&mut [0])?;
+        drop(moved);
         // This writes to `/proc` as root, so it comes before any mounts that the task may have made.
         joiner.settle()?;
+        let _it_runs_without = self.orders.brand.map(Brand::take_on);
         if self.orders.term.is_some() {
             rustix::process::ioctl_tiocsctty(io::stdin())?;
         }
@@ -190,6 +197,9 @@ impl Helper {
         // A folder above it may be closed to the job's user.
         std::env::set_current_dir(work).or_else(|_| rustix::process::fchdir(opened))?;
         keeper::reset_signals();
+        if self.orders.is_container && self.orders.term.is_none() {
+            return self.stand_in(command);
+        }
         init::mask_signals(libc::SIG_UNBLOCK);
         Err(command.exec().into())
     }
@@ -202,14 +212,12 @@ impl Helper {
     ) -> Result<ExitCode> {
         // It is not reaped yet, so that its group's number cannot go to another.
         let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        let (mut is_killed, mut inner_input) = (false, None);
+        let mut is_killed = false;
         while rustix::process::waitid(WaitId::Pid(child), options)?.is_none() {
             // SAFETY: the set is initialised, and the other pointer may be null.
             let signal =
                 unsafe { libc::sigtimedwait(signals, std::ptr::null_mut(), &LOOK_INTERVAL) };
             input.take_if(|_| signal == libc::SIGUSR1);
-            inner_input =
-                input.as_ref().and_then(|_| inner_input.or_else(|| self.inner_input(child)));
             is_killed |= signal == libc::SIGTERM
                 || std::os::unix::process::parent_id() != self.orders.agent
                 || self.main.process.has_ended()
@@ -219,13 +227,12 @@ impl Helper {
             }
         }
         self.signal_group(child, Signal::KILL)?;
-        let _only_of_a_container = [self.pid_file(), self.process_file()].map(fs::remove_file);
+        let _only_of_a_container = [&self.pid_file, &self.process_file()].map(fs::remove_file);
         let (_, status) =
             rustix::process::waitpid(Some(child), WaitOptions::empty())?.context("no child")?;
         if self.orders.is_container {
             // The holder belongs outside the container.
             move_into_link_name_space(File::open("/proc/self/ns/pid")?.as_fd(), None)?;
-            input = inner_input;
         }
         if let Some(input) = input {
             hold_for_stragglers(input)?;
@@ -233,35 +240,36 @@ impl Helper {
         Ok(init::code_of(ExitStatus::from_raw(status.as_raw())))
     }
 
-    /// The pipe into which `runc` copies the input, and which it closes when it exits. Once the command
-    /// runs, that is the only one of which it has just the writing end, besides its own output.
-    fn inner_input(&self, runc: Pid) -> Option<File> {
-        self.inner_pid()?;
-        let open = fs::read_dir(format!("/proc/{runc}/fd")).ok()?.flatten();
-        let open = Vec::from_iter(open.filter_map(|fd| Some((fs::read_link(fd.path()).ok()?, fd))));
-        let (_, pipe) =
-            open.iter().skip(libc::STDERR_FILENO as usize + 1).find(|(target, fd)| {
-                target.to_string_lossy().starts_with("pipe:")
-                    && fd.metadata().is_ok_and(|link| !link.permissions().readonly())
-                    && open.iter().filter(|(other, _)| other == target).count() == 1
-            })?;
-        File::options().write(true).open(pipe.path()).ok()
-    }
-
-    fn pid_file(&self) -> PathBuf {
-        self.folder.bundle(self.orders.task).join(format!("exec-{}", std::process::id()))
+    /// Runs a `runc` that detaches, adopts the command that it leaves, and exits as that does. Signals
+    /// stay blocked here, since the command gets its own.
+    fn stand_in(&self, mut runc: Command) -> Result<Infallible> {
+        // SAFETY: this child uses none of them from now on, and runs no clean-up.
+        unsafe { keeper::close_from(libc::STDERR_FILENO + 1) };
+        rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+        let mut status = init::run_unmasked(&mut runc)?;
+        if status.success() {
+            let command = self.inner_pid().context("runc did not name the command's process")?;
+            status = loop {
+                match rustix::process::wait(WaitOptions::empty())? {
+                    Some((pid, end)) if pid == command => break ExitStatus::from_raw(end.as_raw()),
+                    _orphan => {}
+                }
+            };
+        }
+        // SAFETY: `_exit` runs none of the helper's clean-up.
+        unsafe { libc::_exit(init::number_of(status).into()) }
     }
 
     fn process_file(&self) -> PathBuf {
-        self.pid_file().with_extension("json")
+        self.pid_file.with_extension("json")
     }
 
     /// The command's process id in its container, once runc has started it.
     fn inner_pid(&self) -> Option<Pid> {
-        Pid::from_raw(fs::read_to_string(self.pid_file()).ok()?.trim().parse().ok()?)
+        Pid::from_raw(fs::read_to_string(&self.pid_file).ok()?.trim().parse().ok()?)
     }
 
-    /// runc would wait for all that the command has left in the background.
+    /// With a terminal, runc would wait for all that the command has left in the background.
     fn has_ended_in_container(&self) -> bool {
         let entry = |pid| PathBuf::from(format!("/proc/{}/root/proc/{pid}", self.main.process.pid));
         self.inner_pid().is_some_and(|pid| !entry(pid).exists())
@@ -273,7 +281,12 @@ impl Helper {
             send(child);
         } else if let Some(group) = self.inner_pid() {
             // Only the helper's children are in the container, where the group has that number.
-            rustix::process::waitpid(Some(fork(|| send(group))?), WaitOptions::empty())?;
+            let sender = match fork(|| send(group)) {
+                // The container's process 1 has ended, so the kernel kills all the others.
+                Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => return Ok(()),
+                sender => sender?,
+            };
+            rustix::process::waitpid(Some(sender), WaitOptions::empty())?;
         }
         Ok(())
     }

@@ -229,25 +229,29 @@ impl Session {
         }
     }
 
-    async fn collect(&self, stream: usize, mut source: Option<pipe::Receiver>) {
-        let mut chunk = vec![0; READ_BYTES];
-        while let Some(source) = &mut source {
-            self.until(|state| state.output[stream].has_room() || state.is_killed).await;
-            let silence = async {
+    async fn collect(&self, stream: usize, source: Option<pipe::Receiver>) {
+        if let Some(mut source) = source {
+            let keep = |bytes: &[u8]| {
+                self.state.send_modify(|state| state.output[stream].bytes.extend(bytes));
+            };
+            let to_the_end = async {
+                let mut chunk = vec![0; READ_BYTES];
+                // A terminal tells of its end with an error.
+                while let Ok(length @ 1..) = source.read(&mut chunk).await {
+                    keep(&chunk[..length]);
+                    self.until(|state| state.output[stream].has_room()).await;
+                }
+            };
+            let last_words = async {
                 self.until(|state| state.exit_code.is_some()).await;
                 sleep(LAST_WORDS).await;
             };
-            // A terminal tells of its end with an error.
-            let length = tokio::select! {
+            tokio::select! {
                 biased;
-                () = self.until(|state| state.is_killed) => 0,
-                read = source.read(&mut chunk) => read.unwrap_or(0),
-                () = silence => 0,
-            };
-            if length == 0 {
-                break;
+                () = self.until(|state| state.is_killed) => {}
+                () = last_words => keep(&left_in(&source)),
+                () = to_the_end => {}
             }
-            self.state.send_modify(|state| state.output[stream].bytes.extend(&chunk[..length]));
         }
         self.state.send_modify(|State { output, is_killed, .. }| {
             output[stream].has_ended = true;
@@ -275,7 +279,42 @@ impl Session {
     }
 }
 
+/// All that the kernel still holds for a slow client, but no endless flood from a daemon.
+fn left_in(source: &pipe::Receiver) -> Vec<u8> {
+    // A terminal counts only a part of what it holds, which is far less than a buffer.
+    let held = rustix::io::ioctl_fionread(source).unwrap_or(0) as usize;
+    let (mut bytes, mut length) = (vec![0; held.max(BUFFER_BYTES)], 0);
+    while let Ok(more @ 1..) = rustix::io::read(source, &mut bytes[length..]) {
+        length += more;
+    }
+    bytes.truncate(length);
+    bytes
+}
+
 fn resize(master: &OwnedFd, size: &Terminal) -> rustix::io::Result<()> {
     let size = Winsize { ws_row: size.rows, ws_col: size.columns, ws_xpixel: 0, ws_ypixel: 0 };
     rustix::termios::tcsetwinsize(master, size)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_client_that_reads_only_after_the_end_gets_all_the_output() {
+        const LAST_BYTES: usize = 6_000;
+        let size = Terminal { term: "vt100".into(), rows: 30, columns: 90 };
+        for terminal in [None, Some(&size)] {
+            let script =
+                format!("head -c {BUFFER_BYTES} /dev/zero; cat; head -c {LAST_BYTES} /dev/zero");
+            let mut command = Command::new("sh");
+            command.args(["-c", &format!("trap '' USR1; {script}")]);
+            let (session, serving) = Session::start(command, terminal).unwrap();
+            tokio::spawn(serving);
+            session.until(|state| !state.output[0].has_room()).await;
+            session.state.send_modify(|state| state.input.has_ended = true);
+            session.until(State::is_complete).await;
+            assert_eq!(session.state.borrow().unread(), BUFFER_BYTES + LAST_BYTES);
+        }
+    }
 }

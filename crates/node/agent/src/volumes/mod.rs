@@ -26,14 +26,14 @@ use std::{
     io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, ensure};
 use futures::FutureExt;
 pub use markers::Markers;
 use opening::Opening;
-pub use place::{Place, check_unused, default_parent};
+pub use place::{Place, check_unused, default_parent, last_user, pass_claim};
 use replica::Replica;
 use sources::Sources;
 use tailbound_lifecycle::{RemovalStep, Removals};
@@ -238,12 +238,20 @@ impl Volumes {
         self.note(task, |replica, names| replica.note(names, true));
     }
 
-    /// Notes what a task has left in its volumes, once its last process has ended.
-    pub fn close(&mut self, task: &TaskAssignment) {
-        self.note(task, Replica::note_left);
+    /// Notes what a task has left in its volumes, once its last process has ended. That was at `vacated`
+    /// or earlier, if no agent saw it.
+    pub fn close(&mut self, task: &TaskAssignment, vacated: Option<SystemTime>) {
+        self.note(task, move |replica, names| {
+            replica.note_left(names);
+            vacated.into_iter().for_each(|it| replica.note_changed_since(names, it));
+        });
     }
 
-    fn note(&mut self, task: &TaskAssignment, note: fn(&Replica, &[String])) {
+    fn note(
+        &mut self,
+        task: &TaskAssignment,
+        note: impl FnOnce(&Replica, &[String]) + Send + 'static,
+    ) {
         if let Some(volume) = &task.volume
             && let Ok(parent) = self.place.claim()
         {

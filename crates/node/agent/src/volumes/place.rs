@@ -201,23 +201,35 @@ impl Place {
 
 /// Fails if the tasks of another task folder than `own` may be using the volumes in `parent`.
 pub fn check_unused(parent: &Path, own: &Folder) -> anyhow::Result<()> {
-    let mark = parent.join(TASKS);
-    match fs::read(&mark) {
-        Ok(named) => {
-            let other = Folder::at(std::ffi::OsStr::from_bytes(&named).into());
-            ensure!(
-                other.is_same_as(own) || !teardown::is_at_work(&other)?,
-                "the volumes in {} are in use by the tasks of {}; start the agent with the \
-                 --task-dir and --data-dir that it had, or first end those tasks by giving \
-                 the same to `tailbound agent-teardown`",
-                parent.display(),
-                other.root().display()
-            );
-        }
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        Err(error) => tracing::warn!("cannot read {}: {error}", mark.display()),
+    if let Some(other) = last_user(parent) {
+        ensure!(
+            other.is_same_as(own) || !teardown::is_at_work(&other)?,
+            "the volumes in {} are in use by the tasks of {}; start the agent with the \
+             --task-dir and --data-dir that it had, or first end those tasks by giving \
+             the same to `tailbound agent-teardown`",
+            parent.display(),
+            other.root().display()
+        );
     }
     Ok(())
+}
+
+/// The task folder of the agent that last claimed the volumes in `parent`.
+pub fn last_user(parent: &Path) -> Option<Folder> {
+    let mark = parent.join(TASKS);
+    let named = fs::read(&mark).inspect_err(|error| {
+        if error.kind() != ErrorKind::NotFound {
+            tracing::warn!("cannot read {}: {error}", mark.display());
+        }
+    });
+    Some(Folder::at(std::ffi::OsStr::from_bytes(&named.ok()?).into()))
+}
+
+/// Passes the claim of a task folder that has gone, if it had one, to the folder that succeeds it.
+pub fn pass_claim(parent: &Path, from: &Folder, to: &Folder) {
+    if !from.is_same_as(to) && last_user(parent).is_some_and(|it| it.is_same_as(from)) {
+        write_or_warn(&parent.join(TASKS), to.root().as_os_str().as_bytes());
+    }
 }
 
 /// A replica must be able to start again on a full disk. The next use of the file tries again.

@@ -155,7 +155,20 @@ impl Replica {
     /// Marks the volumes that hold files, now that no process writes to them.
     pub fn note_left(&self, names: &[String]) {
         let has_files = |name: &str| entries(&self.0.join(name)).is_ok_and(|it| !it.is_empty());
-        for name in names.iter().filter(|name| has_files(name)) {
+        self.mark(names.iter().filter(|name| has_files(name)));
+    }
+
+    /// Marks the volumes that have changed since their task `vacated` them. It did not leave those empty.
+    pub fn note_changed_since(&self, names: &[String], vacated: SystemTime) {
+        let has_changed = |name: &str| {
+            let changed = self.0.join(name).metadata().and_then(|it| it.modified());
+            changed.is_ok_and(|it| vacated < it && it <= SystemTime::now())
+        };
+        self.mark(names.iter().filter(|name| self.is_as_noted(name) && has_changed(name)));
+    }
+
+    fn mark<'a>(&self, names: impl Iterator<Item = &'a String>) {
+        for name in names {
             if let Err(error) = fs::File::create(self.left_mark(name)) {
                 tracing::warn!("cannot write {}: {error}", self.left_mark(name).display());
             }
@@ -408,6 +421,22 @@ mod tests {
             assert_eq!(replica.disown_emptied(&names).is_some(), entries > 0);
         }
         assert_eq!(loss(&replica, &names), Some(replica.0.join("spool")));
+    }
+
+    #[test]
+    fn a_volume_that_was_drained_by_its_task_is_used_and_one_emptied_since_is_not() {
+        let (scratch, names) = (tempfile::tempdir().unwrap(), ["spool".into()]);
+        let replica = Replica(scratch.path().join("db"));
+        replica.make(&names, None).unwrap();
+        replica.note(&names, false);
+        let (now, hour) = (SystemTime::now(), std::time::Duration::from_secs(3600));
+        // The second is from a clock that has since been set back.
+        let are_missed = [now - 3 * hour, now + hour, now - hour].map(|emptied| {
+            fs::File::open(replica.0.join("spool")).unwrap().set_modified(emptied).unwrap();
+            replica.note_changed_since(&names, now - 2 * hour);
+            replica.disown_emptied(&names).is_some()
+        });
+        assert_eq!(are_missed, [false, false, true]);
     }
 
     #[test]

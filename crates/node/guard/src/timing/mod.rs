@@ -148,6 +148,8 @@ struct State {
     /// What the packets have taken up in the ring, and how many it has had no room for.
     bytes: usize,
     lost: u64,
+    /// The last moment at which there was no tap.
+    untapped: Mono,
     /// How replies have lately fared on the network.
     delivery: Option<tailbound_wire::Delivery>,
 }
@@ -206,8 +208,10 @@ impl State {
 
     /// Until there is a tap, requests go unseen at each task that was adopted.
     fn note_untapped(&mut self, now: Mono) {
-        for watch in self.tasks.values_mut().filter(|it| it.is_adopted && self.tap.is_none()) {
-            watch.connections.lose_packets(now);
+        if self.tap.is_none() {
+            self.untapped = self.untapped.max(now);
+            let adopted = self.tasks.values_mut().filter(|it| it.is_adopted);
+            adopted.for_each(|watch| watch.connections.lose_packets(now));
         }
     }
 
@@ -390,9 +394,9 @@ impl Timing {
         (0..blocks).take_while(|_| state.read_block()).for_each(drop);
         let seen = if state.tap.is_some() { state.seen } else { clock::now() };
         state.note_untapped(seen);
-        let receiving_wait = state.receivers.take_longest_wait();
+        let (receiving_wait, untapped) = (state.receivers.take_longest_wait(), state.untapped);
         let take = |(&task, watch): (&TaskId, &mut Watch)| {
-            (task, Traffic { receiving_wait, ..watch.take(seen, take) })
+            (task, Traffic { receiving_wait, untapped, ..watch.take(seen, take) })
         };
         state.tasks.iter_mut().map(take).collect()
     }

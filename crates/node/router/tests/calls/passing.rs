@@ -272,3 +272,38 @@ async fn a_chunked_answer_is_not_cut_to_a_length_that_it_also_gives() {
         assert!(answer.contains("whole") && !answer.contains("content-length"), "{answer}");
     }
 }
+
+#[tokio::test]
+async fn an_answer_that_repeats_its_length_gives_it_once() {
+    for lengths in ["2\r\nContent-Length: 2", "2, 2", "2"] {
+        let mut rig = Rig::new(Protocol::Http);
+        rig.raw(move |mut stream| async move {
+            assert!(stream.read(&mut [0; 999]).await.unwrap() > 0);
+            let answer = format!("HTTP/1.1 200 OK\r\nContent-Length: {lengths}\r\n\r\nhi");
+            stream.write_all(answer.as_bytes()).await.unwrap();
+        })
+        .await;
+        let answer = rig.exchange("GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n").await;
+        let given = Vec::from_iter(answer.lines().filter(|it| it.starts_with("content-length")));
+        assert!(given == ["content-length: 2"] && answer.ends_with("hi"), "{lengths}: {answer}");
+    }
+}
+
+#[tokio::test]
+async fn http2_peers_get_a_repeated_length_once() {
+    let mut rig = Rig::new(Protocol::Http);
+    rig.replica(|request| async move {
+        let count = request.headers().get_all("content-length").iter().count();
+        let answer = Response::builder().header("content-length", 1).header("content-length", 1);
+        answer.body(text(count.to_string())).ok()
+    })
+    .await;
+    let caller = rig.caller(true);
+    let request = caller.to("GET", "/").header("content-length", 0).header("content-length", 0);
+    let (head, body) = caller.send(request, text("")).await.into_parts();
+    let in_request = body.collect().await.unwrap().to_bytes();
+    assert_eq!(
+        (&in_request[..], head.headers.get_all("content-length").iter().count()),
+        (&b"1"[..], 1)
+    );
+}

@@ -25,8 +25,14 @@ impl Scope {
         let mut teams = query.filter(|(name, value)| name == TEAM && !value.is_empty());
         teams.try_fold(Self { own, named: None }, |scope, (_, team)| {
             let scope = scope.naming(team.parse().map_err(|it| ApiError::invalid(TEAM, it))?)?;
-            ledger.team(&team)?;
-            Ok(scope)
+            // Hosts report the volumes of a team that a restore has lost.
+            let has_volumes = || ledger.volumes_from(None).any(|it| it.id.job.team() == team);
+            match ledger.team(&team) {
+                Err(unknown) if !(uri.path().starts_with("/v1/volumes") && has_volumes()) => {
+                    Err(unknown.into())
+                }
+                _ => Ok(scope),
+            }
         })
     }
 

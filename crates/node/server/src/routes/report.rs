@@ -16,6 +16,7 @@ use tailbound_hierarchy::{
 };
 use tailbound_ledger::{Job, Refusal};
 use tailbound_model::JobKey;
+use tailbound_planner::undiluted;
 use tailbound_sketch::{MAX_TALLIES, Tally};
 
 use super::{history::vet, latency::period, with_record};
@@ -150,8 +151,20 @@ fn targets(all: &Window) -> Vec<TargetReport> {
     tallies(all).map(target).collect()
 }
 
-fn callers(called: &Window) -> CallersReport {
+/// Whether a target is met only thanks to calls that the hosts did not count among those `served`.
+fn is_diluted(called: &Window, served: &Window) -> bool {
+    let measured = served.sketch.count() as f64 / served.coverage.max(f64::EPSILON);
+    let answered = called.sketch.count().saturating_sub(called.sketch.errors());
+    let share = measured.max(served.unread as f64) / answered.max(1) as f64;
+    tallies(called).filter(|it| !it.is_breach()).any(|it| {
+        let (missed, requests) = undiluted((it.missed, it.judged), share);
+        it.target.quantile.is_over(missed, requests)
+    })
+}
+
+fn callers(called: &Window, served: &Window) -> CallersReport {
     CallersReport {
+        diluted: is_diluted(called, served),
         requests: called.sketch.count(),
         failed: called.sketch.errors(),
         disputed: called.disputed.iter().map(|tally| tally.missed).max().unwrap_or(0),
@@ -170,7 +183,8 @@ fn promises(account: &Account) -> Vec<PromiseReport> {
 }
 
 fn promise(named: &Named, all: &Window, called: Option<&Window>) -> PromiseReport {
-    let (requests, targets, callers) = (&all.sketch, targets(all), called.map(callers));
+    let (requests, targets) = (&all.sketch, targets(all));
+    let callers = called.map(|called| callers(called, all));
     let judged = targets.iter().chain(callers.iter().flat_map(|callers| &callers.targets));
     let worst = judged.min_by(|a, b| a.error_budget_left.total_cmp(&b.error_budget_left));
     let (windows, bad_windows) = (all.verdicts.busy_seconds, all.verdicts.bad_seconds());
@@ -188,6 +202,7 @@ fn promise(named: &Named, all: &Window, called: Option<&Window>) -> PromiseRepor
         })
     });
     let is_breach = is_breach || called.into_iter().flat_map(tallies).any(|it| it.is_breach());
+    let may_have_missed = may_have_missed || callers.as_ref().is_some_and(|it| it.diluted);
     let has_every_target = requests.tallies().len() < MAX_TALLIES;
     let is_known = is_breach || has_every_target && !may_have_missed;
     PromiseReport {
@@ -223,7 +238,46 @@ fn batch(attempts: Attempts) -> BatchReport {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use tailbound_model::{Quantile, Target};
+    use tailbound_sketch::Recorder;
+
     use super::*;
+
+    fn window(good: u64, hung: u64, coverage: f64) -> Window {
+        let target = Target { quantile: Quantile(950_000), latency: Duration::from_millis(200) };
+        let mut recorder = Recorder::new(&[target]);
+        (0..good).for_each(|_| recorder.record(target.latency / 2, false));
+        (0..hung).for_each(|_| recorder.record(target.latency * 40, true));
+        Window {
+            start: 0,
+            seconds: 20,
+            sketch: recorder.take(),
+            at_port: 0,
+            unread: 0,
+            coverage,
+            measured: 20.0 * coverage,
+            verdicts: Default::default(),
+            short: false,
+            unreachable_seconds: 0,
+            disputed: Box::default(),
+        }
+    }
+
+    #[test]
+    fn calls_that_the_hosts_leave_out_do_not_make_up_for_hung_ones() {
+        let promise = serde_json::json!({"targets": [], "rate": 1});
+        let named = serde_json::json!({"name": "web", "promise": promise, "from": 0, "seen": 0});
+        let named = serde_json::from_value(named).unwrap();
+        let kept = |counted, coverage, hung| {
+            let called = window(1000 - hung, hung, 1.0);
+            super::promise(&named, &window(counted, 0, coverage), Some(&called)).kept
+        };
+        assert_eq!([kept(66, 1.0, 34), kept(33, 0.5, 34), kept(0, 1.0, 34)], [None; 3]);
+        assert_eq!([kept(99, 1.0, 1), kept(966, 1.0, 34), kept(483, 0.5, 34)], [Some(true); 3]);
+        assert_eq!([kept(950, 1.0, 50), kept(5000, 1.0, 51)], [Some(true), Some(false)]);
+    }
 
     #[test]
     fn a_list_of_incidents_that_is_cut_short_says_from_when_it_is_complete() {

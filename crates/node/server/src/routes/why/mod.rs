@@ -10,7 +10,7 @@ mod restraints;
 use std::sync::Arc;
 
 use axum::{Extension, extract::State, response::Response};
-use tailbound_api::{Why, WhyQuery};
+use tailbound_api::{Finding, Why, WhyQuery};
 use tailbound_hierarchy::Excerpt;
 use tailbound_ledger::{EventKind, Refusal};
 use tailbound_model::{HostName, JobKey};
@@ -76,5 +76,23 @@ fn why(survey: &Survey, recent: &Excerpt, name: JobKey, only: Option<&HostName>)
     findings.extend(ties.filter(|it| it.host.as_ref().zip(only).is_none_or(|(a, b)| a == b)));
     let restraints = job.map(|job| restraints::of(survey, job, only)).unwrap_or_default();
     findings.extend(job.and_then(|job| restraints::finding(survey, job, &restraints)));
+    let skipped = crate::views::skipped_events(survey.ledger, 0);
+    findings.extend(skipped.map(|message| Finding { host: None, message }));
     Ok(Why { job: name, summary, findings, restraints, events })
+}
+
+#[test]
+fn events_that_cannot_be_read_are_named() {
+    use serde_json::json;
+    let mut stored = json!(tailbound_ledger::Ledger::default());
+    stored["events"]["blocks"] = json!([{"deflated": [255, 255]}]);
+    stored["events"]["newest"] = json!([{
+        "sequence": 513, "index": 1, "time": 0, "kind": EventKind::Refused, "job": "web", "reason": "no room"
+    }]);
+    let ledger = &serde_json::from_value(stored).unwrap();
+    let survey = Survey { ledger, fleet: &Default::default(), now: Default::default() };
+    let why = why(&survey, &Excerpt::default(), "web".parse().unwrap(), None).ok().unwrap();
+    let findings = Vec::from_iter(why.findings.iter().map(|it| &it.message));
+    assert_eq!(findings, ["events 1 to 512 cannot be read, and are left out"]);
+    assert_eq!(crate::views::skipped_events(ledger, 513), None);
 }

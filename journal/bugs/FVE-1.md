@@ -1,0 +1,9 @@
+# FVE-1: half a request's head gets 12 s
+
+**Found by** a model tester.
+
+**How it showed.** A gateway cuts off a client that has sent half of a request's head after 12 s, and not 10.
+
+**Cause.** The first idle verdict only begins a graceful shutdown, and the next comes 2 s later.
+
+**Open,** with no expected failure. There was no time to try a fix.

@@ -1,0 +1,9 @@
+# MRE-3: a long path stalled the gateway for all clients
+
+**Found by** a model tester.
+
+**How it showed.** With a pattern such as `/files/{name}.{kind}.gz`, a path of 60,000 dots took 4 s, and delayed other clients by 2 to 3 s.
+
+**Cause.** `fills` tried every end of the first parameter, and for each of them every end of the next.
+
+**Open,** with no expected failure. A fix was written and [not landed](../unlanded-fixes.md).
