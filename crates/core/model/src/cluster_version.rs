@@ -37,4 +37,4 @@ pub const ADDED: &[Added] = &[
 ];
 
 /// The version of this program.
-pub const LATEST: u32 = 2;
+pub const LATEST: u32 = 3;
