@@ -1,13 +1,16 @@
-"""Builds once, and then runs the lints and tests side by side. See docs/testing.md."""
+"""Builds once, and then runs the lints and tests in phases. See docs/testing.md."""
 
 import argparse
+import contextlib
 import os
 import re
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import plan
@@ -15,9 +18,13 @@ import pool
 from pool import Job, Outcome
 
 LANES = ["lint", "core", "cluster", "peers", "faults", "cgroup-v2", "known-bugs"]
+# The phases in order, each with how many of its jobs may run at once. No phase starts before the last has ended.
+PHASES = {"deterministic": None, "sockets": None, "machines": None, "clusters": None, "recovery": 1, "faults": 3}
 LOGS = plan.TARGET / "test-logs"
 # The thousands of tests that pass more quickly than this are only counted.
 NOTABLE_SECONDS = 1
+# What `tailbound_patience` prints after a wait that used over a third of its limit.
+THIN_MARGIN = re.compile(r"thin margin: waited ([\d.]+) s of ([\d.]+) s for (.*)")
 
 
 def choose(lanes: list[str], filters: list[str], public: Path) -> list[Job]:
@@ -38,10 +45,34 @@ def line(outcome: Outcome) -> str:
     return f"{'FAIL' if outcome.failure else 'ok':4} {outcome.seconds:6.1f} s  {outcome.job.lane:10} {outcome.job.name}"
 
 
-def report(outcomes: list[Outcome], seconds: float) -> None:
+def run_in_phases(jobs: list[Job]) -> Iterator[Outcome]:
+    for phase, at_once in PHASES.items():
+        if own := [job for job in jobs if job.phase == phase]:
+            began = time.monotonic()
+            with contextlib.closing(pool.run(own, LOGS, at_once)) as outcomes:
+                for outcome in outcomes:
+                    yield outcome
+                    if outcome.failure and phase == "deterministic":
+                        return
+            print(f"The phase {phase} took {time.monotonic() - began:.0f} s.", flush=True)
+
+
+def thin_margins(outcome: Outcome) -> Iterator[tuple[float, float, str]]:
+    """Each wait that used over a third of its limit, as its seconds, that limit and what it was for."""
+    for waited, limit, what in THIN_MARGIN.findall(outcome.log.read_text(errors="replace")):
+        yield float(waited), float(limit), f"{outcome.job.name}: {what}"
+    if outcome.seconds > outcome.timeout / 3:
+        yield outcome.seconds, outcome.timeout, f"{outcome.job.name}: the whole job"
+
+
+def report(outcomes: list[Outcome], planned: int, seconds: float) -> None:
     failed = [outcome for outcome in outcomes if outcome.failure]
     for outcome in failed:
         print(f"\n======== {outcome.job.name}, on CPUs {outcome.cpus}: {outcome.failure}\n{outcome.log.read_text(errors='replace')}")
+    if margins := [margin for outcome in outcomes for margin in thin_margins(outcome)]:
+        print("\nThese waits used over a third of their limits:")
+        for waited, limit, what in sorted(margins, key=lambda margin: margin[1] / margin[0]):
+            print(f"{waited:6.1f} of {limit:3.0f} s  {what}")
     print(f"\n{'lane':10} {'jobs':>5} {'CPU s held':>11} {'longest s':>10}")
     for lane in LANES:
         if own := [outcome for outcome in outcomes if outcome.job.lane == lane]:
@@ -50,7 +81,7 @@ def report(outcomes: list[Outcome], seconds: float) -> None:
     print(f"\nThat took {seconds:.0f} s on {len(os.sched_getaffinity(0))} CPUs. Each job's output is in {LOGS}.")
     for outcome in failed:
         print(f"{line(outcome)}: {outcome.failure}")
-    print(f"{len(outcomes) - len(failed)} passed, {len(failed)} failed")
+    print(f"{len(outcomes) - len(failed)} passed, {len(failed)} failed, {planned - len(outcomes)} not run")
 
 
 def main() -> int:
@@ -64,21 +95,24 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="tailbound-tests-") as public:
         os.chmod(public, 0o755)
+        os.environ["TAILBOUND_TEST_FOLDERS"] = f"{plan.BUILD}:{public}"
         lanes = [lane for lane in LANES if lane in args.words] or LANES
         jobs = choose(lanes, [word for word in args.words if word not in LANES], Path(public)) * args.repeat
         if not jobs:
             parser.error("nothing matches; --list prints the names")
         if args.list:
-            print(*(f"{job.lane:10} {job.cpus} {job.name}" for job in jobs), sep="\n")
+            print(*(f"{job.phase:13} {job.lane:10} {job.cpus} {job.name}" for job in jobs), sep="\n")
             return 0
         shutil.rmtree(LOGS, ignore_errors=True)
         LOGS.mkdir(parents=True)
+        # The build's writes would otherwise reach the disk while tests wait for it.
+        subprocess.run(["sync", "--file-system", LOGS], check=True)
         began, outcomes = time.monotonic(), []
-        for outcome in pool.run(jobs, LOGS):
+        for outcome in run_in_phases(jobs):
             outcomes.append(outcome)
             if outcome.failure or outcome.seconds >= NOTABLE_SECONDS:
                 print(f"{len(outcomes):4}/{len(jobs)} {line(outcome)}", flush=True)
-    report(outcomes, time.monotonic() - began)
+    report(outcomes, len(jobs), time.monotonic() - began)
     return int(any(outcome.failure for outcome in outcomes))
 
 

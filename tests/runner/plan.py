@@ -18,6 +18,7 @@ ROOT = Path(__file__).resolve().parents[2]
 CONFIG_FILE = ".config/tests.toml"
 CONFIG = tomllib.loads((ROOT / CONFIG_FILE).read_text())
 TARGET = ROOT / "target"
+BUILD = ROOT / os.environ.get("CARGO_TARGET_DIR", TARGET)
 # Any other choice of packages or features would build the crates again.
 EVERYTHING = ["--workspace", "--all-features", "--locked"]
 DEFAULT_TIMEOUT_SECONDS = 300
@@ -73,9 +74,20 @@ def on_this_kernel(tests: list[Test]) -> Iterator[Job]:
     for test in tests:
         rule = next(rule for rule in CONFIG["rule"] if re.search(rule["match"], test.name))
         if rule["lane"] != "cgroup-v2":
-            command = [test.program.file, "--exact", test.path, "--nocapture"]
-            timeout = rule.get("timeout", DEFAULT_TIMEOUT_SECONDS)
-            yield Job(rule["lane"], test.name, command, test.program.package, rule["cpus"], timeout, env, is_light=rule.get("light", False), proof=passes(1))
+            yield Job(
+                rule.get("phase", "clusters"),
+                rule["lane"],
+                test.name,
+                [test.program.file, "--exact", test.path, "--nocapture"],
+                test.program.package,
+                rule["cpus"],
+                rule.get("timeout", DEFAULT_TIMEOUT_SECONDS),
+                env,
+                shares=[*rule.get("shares", []), *(name for name, pattern in CONFIG["shares"].items() if re.search(pattern, test.name))],
+                seconds=rule.get("seconds", 0),
+                is_light=rule.get("light", False),
+                proof=passes(1),
+            )
 
 
 def on_cgroup_v2(tests: list[Test], is_wanted: Callable[[str], bool]) -> Iterator[Job]:
@@ -93,16 +105,17 @@ def on_cgroup_v2(tests: list[Test], is_wanted: Callable[[str], bool]) -> Iterato
             for number in range(machines):
                 share = paths[number::machines]
                 command = ["scripts/test-cgroup-v2", program.file, "--exact", *share]
-                yield Job("cgroup-v2", f"{program.name} {number + 1} of {machines}", command, ROOT, MACHINE_CPUS, 600, proof=passes(len(share)))
+                name = f"{program.name} {number + 1} of {machines}"
+                yield Job("machines", "cgroup-v2", name, command, ROOT, MACHINE_CPUS, 600, seconds=suite["seconds"], proof=passes(len(share)))
 
 
 def doc_tests() -> Job:
-    return Job("core", "doc tests", ["cargo", "test", *EVERYTHING, "--offline", "--doc"], ROOT, 2, 600)
+    return Job("deterministic", "core", "doc tests", ["cargo", "test", *EVERYTHING, "--offline", "--doc"], ROOT, 2, 600, shares=["everything"])
 
 
 def lints() -> Iterator[Job]:
     for name in subprocess.check_output([ROOT / "scripts/lint", "--list"], text=True).split():
-        yield Job("lint", name, ["scripts/lint", name], ROOT, 8 if name == "clippy" else 2, 900, needs_registries=True)
+        yield Job("deterministic", "lint", name, ["scripts/lint", name], ROOT, 16 if name == "clippy" else 2, 900, shares=["everything"])
 
 
 def known_bugs(public: Path) -> Iterator[Job]:
@@ -110,9 +123,9 @@ def known_bugs(public: Path) -> Iterator[Job]:
     folder = ROOT / "tests/known-bugs"
     rows = [line.split() for line in (folder / "cases.txt").read_text().splitlines() if not line.startswith("#")]
     commands = {id: command for id, _share, _pace, *command in rows}
-    env = {"TAILBOUND_BIN": str(shutil.copy(ROOT / os.environ.get("CARGO_TARGET_DIR", TARGET) / "debug/tailbound", public))}
+    env = {"TAILBOUND_BIN": str(shutil.copy(BUILD / "debug/tailbound", public))}
     for id in CONFIG["known-bugs"]["strict"]:
         if id not in commands:
             sys.exit(f"{CONFIG_FILE}: {id} is not in cases.txt")
         # A script that crashes also exits with 1, so it must say that it saw the bug.
-        yield Job("known-bugs", id, ["/usr/bin/python3", "-B", *commands[id]], folder, CASE_CPUS, 480, env, code=1, proof="^(BUG:|FAIL) ")
+        yield Job("machines", "known-bugs", id, ["/usr/bin/python3", "-B", *commands[id]], folder, CASE_CPUS, 480, env, code=1, proof="^(BUG:|FAIL) ")
