@@ -88,7 +88,7 @@ pub fn run(Command::Chaos { part, options }: Command) -> Result<ExitCode> {
         Some(Part::Witness { history, host }) => block_on(async {
             let mut signals = StopSignals::listen()?;
             let journal = Journal::create(&history)?;
-            let witness = Witness::start(&host, "/proc/self/ns/net".as_ref(), journal.clone())?;
+            let witness = Witness::start([(&host, "/proc/self/ns/net")], journal.clone())?;
             signals.received().await;
             drop(witness);
             journal.close()?;

@@ -1,4 +1,4 @@
-//! Samples a host's tasks from `/proc` and the cgroup files, asking the product nothing.
+//! Samples hosts' tasks from `/proc` and the cgroup files, asking the product nothing.
 
 use std::{
     collections::BTreeMap,
@@ -42,18 +42,21 @@ pub struct Witness {
 }
 
 impl Witness {
-    /// Watches the tasks in the network namespace that `namespace` names.
-    pub fn start(host: &str, namespace: &Path, journal: Journal) -> Result<Self> {
+    /// Watches the tasks of each host, which is given with the file of its network namespace.
+    pub fn start<'a>(
+        hosts: impl IntoIterator<Item = (&'a String, impl AsRef<Path>)>,
+        journal: Journal,
+    ) -> Result<Self> {
         ensure!(rustix::process::geteuid().is_root(), "only root can look into tasks");
-        let namespace = fs::metadata(namespace).context("finding the host's network")?.ino();
+        let by_network = hosts.into_iter().map(|(host, namespace)| {
+            let network = fs::metadata(namespace).context("finding the host's network")?;
+            Ok((network.ino(), host.clone()))
+        });
+        let hosts: BTreeMap<u64, String> = by_network.collect::<Result<_>>()?;
         let (stop, stopped) = mpsc::channel();
-        let host = host.to_owned();
         let thread = thread::spawn(move || {
             while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                let (began, tasks) = (Instant::now(), scan(namespace));
-                if began.elapsed() < LONGEST_SCAN {
-                    journal.log(Entry::Sample { host: host.clone(), tasks });
-                }
+                sample(&hosts, &journal);
             }
         });
         Ok(Self { stop, thread: Some(thread) })
@@ -70,17 +73,26 @@ impl Drop for Witness {
 
 /// All processes are listed before any is examined. Otherwise one sample could hold a task, and the
 /// successor that started after its end.
-fn scan(namespace: u64) -> Vec<Process> {
+fn sample(hosts: &BTreeMap<u64, String>, journal: &Journal) {
+    let began = Instant::now();
     let entries = Vec::from_iter(fs::read_dir("/proc").into_iter().flatten().flatten());
-    let ours = entries.iter().filter(|entry| {
-        entry.metadata().is_ok_and(|owner| owner.uid() >= FIRST_TASK_UID)
-            && fs::metadata(entry.path().join("ns/net")).is_ok_and(|net| net.ino() == namespace)
-    });
-    ours.filter_map(|entry| examine(&entry.path())).collect()
+    let is_task =
+        |entry: &&fs::DirEntry| entry.metadata().is_ok_and(|it| it.uid() >= FIRST_TASK_UID);
+    let tasks = Vec::from_iter(entries.iter().filter(is_task).filter_map(|entry| {
+        Some((fs::metadata(entry.path().join("ns/net")).ok()?.ino(), entry.path()))
+    }));
+    for (network, host) in hosts {
+        let mut groups = Groups::default();
+        let ours = tasks.iter().filter(|(its, _)| its == network);
+        let tasks = ours.filter_map(|(_, folder)| examine(folder, &mut groups)).collect();
+        if began.elapsed() < LONGEST_SCAN {
+            journal.log(Entry::Sample { host: host.clone(), tasks });
+        }
+    }
 }
 
 /// `None` if the process is no task, or has just ended.
-fn examine(folder: &Path) -> Option<Process> {
+fn examine(folder: &Path, groups: &mut Groups) -> Option<Process> {
     let environment = fs::read_to_string(folder.join("environ")).ok()?;
     let variables: BTreeMap<_, _> =
         environment.split('\0').filter_map(|pair| pair.split_once('=')).collect();
@@ -92,7 +104,7 @@ fn examine(folder: &Path) -> Option<Process> {
     let restraint = match (field(3)?, field(41)?) {
         ("T", _) => Some("SIGSTOP".to_owned()),
         (_, SCHED_IDLE) => Some("SCHED_IDLE".to_owned()),
-        _ => cgroup_restraint(&fs::read_to_string(folder.join("cgroup")).ok()?),
+        _ => groups.restraint(&fs::read_to_string(folder.join("cgroup")).ok()?),
     };
     let io = fs::read_to_string(folder.join("io")).ok()?;
     Some(Process {
@@ -105,15 +117,27 @@ fn examine(folder: &Path) -> Option<Process> {
     })
 }
 
-/// Looks at the task's groups and their parents, as far up as the product made them.
-fn cgroup_restraint(memberships: &str) -> Option<String> {
-    let groups: Vec<PathBuf> = memberships.lines().filter_map(group_folder).collect();
-    let made = groups
-        .iter()
-        .flat_map(|group| group.ancestors())
-        .filter(|group| group.iter().any(|part| part.to_string_lossy().starts_with("tailbound-")));
-    let files = made.flat_map(|group| UNRESTRAINED.map(|(name, free)| (group, name, free)));
-    let restraints = files.filter_map(|(group, name, free)| {
+/// What holds back each cgroup that this sample has read. Tasks share most of their ancestors.
+#[derive(Default)]
+struct Groups(BTreeMap<PathBuf, Vec<String>>);
+
+impl Groups {
+    /// Looks at the task's groups and their parents, as far up as the product made them.
+    fn restraint(&mut self, memberships: &str) -> Option<String> {
+        let groups: Vec<PathBuf> = memberships.lines().filter_map(group_folder).collect();
+        let made = groups.iter().flat_map(|group| group.ancestors()).filter(|group| {
+            group.iter().any(|part| part.to_string_lossy().starts_with("tailbound-"))
+        });
+        let restraints = made.flat_map(|group| {
+            self.0.entry(group.to_owned()).or_insert_with(|| restraints(group)).clone()
+        });
+        // That one may be excused, so it must hide no other.
+        restraints.min_by_key(|restraint| restraint == LAST_OF_ITS_CLASS)
+    }
+}
+
+fn restraints(group: &Path) -> Vec<String> {
+    let restraints = UNRESTRAINED.into_iter().filter_map(|(name, free)| {
         let setting = fs::read_to_string(group.join(name)).ok()?;
         let is_task = group.file_name()?.to_str()?.starts_with("task-");
         (setting.split_whitespace().next() != free).then(|| match name {
@@ -121,8 +145,7 @@ fn cgroup_restraint(memberships: &str) -> Option<String> {
             _ => format!("{name}={}", setting.trim()),
         })
     });
-    // That one may be excused, so it must hide no other.
-    restraints.min_by_key(|restraint| restraint == LAST_OF_ITS_CLASS)
+    restraints.collect()
 }
 
 fn group_folder(membership: &str) -> Option<PathBuf> {

@@ -44,7 +44,7 @@ const SPARE: &str = "spare";
 const COPY_LOG: &str = "copy.log";
 
 pub struct Rig {
-    _witnesses: Vec<Witness>,
+    _witness: Witness,
     /// It is not among `hosts`, and is dropped before the cluster.
     pub depot: Depot,
     pub cluster: Cluster,
@@ -108,15 +108,13 @@ impl Rig {
             let options = NodeOptions { prefix, program, args, ip, advertise: None };
             config.nodes.insert(node.clone(), options);
         }
-        let witness = |host: &String| {
-            Witness::start(host, Network::namespace(host).as_ref(), journal.clone())
-        };
+        let networks = agents.iter().map(|host| (host, Network::namespace(host)));
         let cluster = Cluster::start(config).await?;
         let (clients, this) = (cpus.without_hogs(), std::process::id().to_string());
         execute("taskset", ["--all-tasks", "--pid", "--cpu-list", &clients, &this])?;
         Ok(Self {
             cluster,
-            _witnesses: agents.iter().map(witness).collect::<Result<_>>()?,
+            _witness: Witness::start(networks, journal.clone())?,
             random: Xoshiro256PlusPlus::seed_from_u64(options.seed),
             cut_off: Vec::new(),
             network,

@@ -22,12 +22,12 @@ use crate::{
     witness::Witness,
 };
 
-/// The clients, and a witness on each host.
+/// The clients, and a witness of the hosts.
 pub struct Bystanders {
     api: Api,
     crowd: Crowd,
     history: PathBuf,
-    witnesses: Vec<Witness>,
+    witness: Witness,
     cut_off: Mutex<Vec<String>>,
 }
 
@@ -55,10 +55,8 @@ impl Bystanders {
         api.start_job(listed_job(&stage.listed_job, hosts)).await?;
         api.start_job(routed::job(&stage.routed_job, hosts, neighbour, journal.clone()).await?)
             .await?;
-        let witness = |host: &String| {
-            Witness::start(host, Network::namespace(host).as_ref(), journal.clone())
-        };
-        let witnesses = stage.hosts.iter().map(witness).collect::<Result<_>>()?;
+        let networks = stage.hosts.iter().map(|host| (host, Network::namespace(host)));
+        let witness = Witness::start(networks, journal.clone())?;
         journal.log(Entry::Began(stage.clone()));
 
         let (crowd, clients) =
@@ -71,7 +69,7 @@ impl Bystanders {
         for server in stage.servers {
             crowd.repeat(2.0, 8, &clients, move |clients| clients.submit_batch(server.clone()));
         }
-        Ok(Self { api, crowd, history: history.into(), witnesses, cut_off: Mutex::default() })
+        Ok(Self { api, crowd, history: history.into(), witness, cut_off: Mutex::default() })
     }
 
     /// Notes a service that has so many replicas, and must keep them.
@@ -112,7 +110,7 @@ impl Bystanders {
             // The history says so too.
             eprintln!("{error:#}");
         }
-        drop(self.witnesses);
+        drop(self.witness);
         self.api.journal.close()?;
         check::check(&history::read(slice::from_ref(&self.history))?)
     }
