@@ -2,6 +2,7 @@
 
 use std::{env::consts::ARCH, fs};
 
+use rustix::process::Signal;
 use tailbound_devcluster::Cluster;
 use tailbound_transport::clock;
 
@@ -25,6 +26,31 @@ fn restart_with_clock(cluster: &mut Cluster, server: &str, offset: &str) {
     // Any restart writes down the real command line, by which the janitor finds the server.
     let hollow = cluster.nodes().iter().find(|it| it.name.starts_with("hollow")).unwrap();
     cluster.restart(&hollow.name.clone()).unwrap();
+}
+
+/// Waits until every server answers, and gives their names, the leader's first.
+async fn serving(cluster: &Cluster) -> Vec<String> {
+    for server in ["server-1", "server-2", "server-3"] {
+        Api::of(cluster, server).until(200, "GET /v1/jobs", "").await;
+    }
+    ranked_servers(cluster).await
+}
+
+/// A leader that is asked to stop hands over to the server with the longest log, so the third misses a write.
+async fn hand_lead_to(cluster: &mut Cluster, heir: &str) {
+    let servers = serving(cluster).await;
+    let (leader, third) = (&servers[0], servers.iter().rfind(|it| *it != heir).unwrap());
+    if leader != heir {
+        cluster.pause(third).unwrap();
+        Api::of(cluster, leader).until(200, "PUT /v1/secrets/missed", r#"{"value": "1"}"#).await;
+        cluster.signal(leader, Signal::TERM).unwrap();
+        let has_ended = async || cluster.reap().into_iter().find(|(it, _)| it.name == *leader);
+        eventually("the leader to stop", has_ended).await;
+        cluster.resume(third).unwrap();
+        Api::of(cluster, heir).until(200, "GET /v1/jobs", "").await;
+        cluster.restart(leader).unwrap();
+    }
+    assert_eq!(serving(cluster).await[0], heir);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -57,17 +83,7 @@ async fn a_restarted_leader_whose_clock_is_ahead_stamps_entries_with_the_others_
             .filter(|it| (200..500).contains(it))
     });
     assert_eq!(status.await, 200);
-    eventually("server-2 to lead", async || {
-        for server in ["server-1", "server-2", "server-3"] {
-            Api::of(&cluster, server).until(200, "GET /v1/jobs", "").await;
-        }
-        let leader = ranked_servers(&cluster).await.remove(0);
-        if leader != "server-2" {
-            cluster.restart(&leader).unwrap();
-        }
-        (leader == "server-2").then_some(())
-    })
-    .await;
+    hand_lead_to(&mut cluster, "server-2").await;
     api.until(200, "PUT /v1/secrets/any", r#"{"value": "1"}"#).await;
     let usage = api.get("/v1/usage").await;
     assert!(usage["teams"][0]["committed_core_hours"].as_f64().unwrap() < 0.5, "{usage}");
