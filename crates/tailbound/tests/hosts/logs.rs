@@ -175,7 +175,9 @@ async fn a_log_has_every_line_once_and_no_secret_however_often_its_keeper_is_kil
 
 /// The keeper that holds the lock in this `private` folder.
 fn keeper_in(private: &Path) -> Option<u32> {
-    let lock = format!(":{} ", private.join("keeper.lock").metadata().ok()?.ino());
+    let file = private.join("keeper.lock").metadata().ok()?;
+    let (major, minor) = (rustix::fs::major(file.dev()), rustix::fs::minor(file.dev()));
+    let lock = format!(" {major:02x}:{minor:02x}:{} ", file.ino());
     let locks = std::fs::read_to_string("/proc/locks").unwrap();
     let pid =
         locks.lines().find(|it| it.contains(&lock))?.split_whitespace().nth(4)?.parse().ok()?;
