@@ -177,9 +177,9 @@ impl Stage {
     }
 
     pub async fn until(&self, what: &str, is_done: impl Fn() -> bool) -> Result<()> {
-        let began = Instant::now();
+        let patience = tailbound_patience::Patience::new(what, self.times.limit);
         while !is_done() {
-            ensure!(began.elapsed() < self.times.limit, "waiting for {what}");
+            ensure!(!patience.is_spent(), "waiting for {what}");
             sleep(POLL).await;
         }
         Ok(())

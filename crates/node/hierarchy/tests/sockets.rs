@@ -15,21 +15,13 @@ use tailbound_hierarchy::{
     relay::{Above, Relay},
 };
 use tailbound_model::{Incarnation, JobId, Millicores, Resources, TaskId, Template, Version};
+use tailbound_patience::eventually;
 use tailbound_sketch::Recorder;
 use tailbound_transport::{Listener, MAX_FRAME_BYTES, Role, connect, testing::TestAuthority};
 use tailbound_wire::{Assignment, Desired, Digest, Hello, TaskAssignment};
 use tokio::{runtime::Runtime, time::sleep};
 
 const JOB: JobId = JobId(1);
-
-async fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let wait = async {
-        while !holds() {
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), wait).await.expect(what);
-}
 
 struct Server {
     hub: Hub,

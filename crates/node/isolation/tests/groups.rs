@@ -6,11 +6,12 @@ use std::{
     path::{Path, PathBuf},
     process::{Child, Command},
     thread::sleep,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use tailbound_isolation::{Config, Home, Isolation, Result, TaskGroup, TaskKey};
 use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
+use tailbound_patience::eventually_blocking as eventually;
 
 const BATCH: TaskKey = TaskKey { task: TaskId(1), job: JobId(7), committed: false };
 const SERVICE: TaskKey = TaskKey { task: TaskId(2), job: JobId(8), committed: true };
@@ -48,14 +49,6 @@ impl Drop for Host {
     fn drop(&mut self) {
         self.isolation.teardown().unwrap();
         self.children.iter_mut().for_each(|child| drop(child.wait()));
-    }
-}
-
-fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        sleep(Duration::from_millis(20));
     }
 }
 

@@ -4,16 +4,13 @@
 
 pub mod cli;
 
-use std::{
-    fs,
-    process::Stdio,
-    time::{Duration, Instant},
-};
+use std::{fs, process::Stdio, time::Duration};
 
 use tailbound_client::api::{Applied, Task};
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_isolation::Tap;
 use tailbound_model::JobSpec;
+use tailbound_patience::Patience;
 use tailbound_transport::{DataDir, Identity, Role};
 use tokio::net::TcpSocket;
 
@@ -113,13 +110,6 @@ pub async fn tear_down_renamed(cluster: &mut Cluster, host: &str, name: &str) {
 }
 
 /// Repeats `check` until it gives something.
-pub async fn eventually<T>(what: &str, mut check: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
-    loop {
-        if let Some(found) = check().await {
-            return found;
-        }
-        assert!(Instant::now() < deadline, "gave up waiting for {what}");
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
+pub async fn eventually<T>(what: &str, check: impl AsyncFnMut() -> Option<T>) -> T {
+    Patience::new(what, PATIENCE).poll(Duration::from_millis(50), check).await
 }

@@ -125,6 +125,7 @@ impl Api {
 
     /// Gives `work` the time that a healthy cluster may need, and logs it if that is not enough.
     pub async fn in_time<T>(&self, what: &str, work: impl Future<Output = T>) -> Result<T> {
+        let _margin = tailbound_patience::Patience::new(what, PATIENCE);
         let Ok(done) = tokio::time::timeout(PATIENCE, work).await else {
             self.journal.log(Entry::Stuck { waiting_for: what.to_owned() });
             bail!("gave up waiting for {what}");

@@ -18,6 +18,8 @@ pub fn lab(words: &str) -> String {
         broken(&report),
         record.display(),
     );
+    // It has the waits that came near their limits.
+    eprint!("{errors}");
     fs::remove_dir_all(record).unwrap();
     report.into_owned()
 }

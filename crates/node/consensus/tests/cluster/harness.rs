@@ -10,12 +10,10 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tailbound_consensus::{Config, Consensus, Hold, Member, ProposeError, Seeds, StateMachine};
+pub use tailbound_patience::eventually_some as eventually;
 use tailbound_transport::{Role, testing::TestAuthority};
 use tempfile::TempDir;
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::sync::watch;
 
 /// A text that takes longer to apply than a call may take.
 pub const SLOW: &str = "slow";
@@ -45,17 +43,6 @@ impl StateMachine for Notes {
 }
 
 pub type Server = Consensus<Notes>;
-
-pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    loop {
-        if let Some(value) = attempt().await {
-            return value;
-        }
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        sleep(Duration::from_millis(10)).await;
-    }
-}
 
 /// A free port, on a loopback address of its own so that nothing takes it during a restart.
 pub fn free_address() -> SocketAddr {

@@ -4,12 +4,11 @@ use std::{
     fs,
     os::unix::process::CommandExt,
     process::{Child, Command},
-    thread::sleep,
-    time::{Duration, Instant},
 };
 
 use tailbound_isolation::{Config, Isolation, Signal, TaskKey};
 use tailbound_model::{JobId, Resources};
+use tailbound_patience::eventually_blocking as eventually;
 
 use super::*;
 
@@ -51,14 +50,6 @@ impl Host {
     fn await_stopped(&self, stopped: bool) {
         let what = if stopped { "it to stop" } else { "it to run" };
         eventually(what, || self.status("State:").starts_with('T') == stopped);
-    }
-}
-
-fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting for {what}");
-        sleep(Duration::from_millis(10));
     }
 }
 

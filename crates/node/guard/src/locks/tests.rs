@@ -8,6 +8,7 @@ use std::{
 use tailbound_controller::Tab;
 use tailbound_isolation::Config;
 use tailbound_model::Resources;
+use tailbound_patience::eventually_blocking as eventually;
 
 use super::*;
 use crate::{
@@ -77,14 +78,6 @@ impl Drop for Host {
         self.isolation.teardown().unwrap();
         self.children.iter_mut().for_each(|child| drop(child.wait()));
         fs::remove_dir_all(&self.folder).unwrap();
-    }
-}
-
-fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting for {what}");
-        thread::sleep(Duration::from_millis(10));
     }
 }
 

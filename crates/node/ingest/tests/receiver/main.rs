@@ -76,10 +76,5 @@ impl Task {
 }
 
 async fn eventually(condition: impl Fn() -> bool) {
-    let poll = async {
-        while !condition() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), poll).await.expect("the condition never held");
+    tailbound_patience::eventually("the condition", condition).await;
 }
