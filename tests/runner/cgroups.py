@@ -37,8 +37,10 @@ def homes() -> list[Path]:
 
 
 class Parent:
-    def __init__(self, number: int) -> None:
-        self.folders = [home / f"tests-{os.getpid()}-{number}" for home in homes()]
+    def __init__(self, number: int, needs_real_time: bool) -> None:
+        # A new group of cgroup v1 has no budget for real-time threads.
+        usable = [home for home in homes() if not (needs_real_time and (home / "cpu.rt_runtime_us").exists())]
+        self.folders = [home / f"tests-{os.getpid()}-{number}" for home in usable]
         for folder in self.folders:
             folder.mkdir()
 

@@ -35,7 +35,7 @@ class Job:
     cpus: int
     timeout: float
     env: dict[str, str] = field(default_factory=dict)
-    # What it shares with the machine: "disk", "processes", or "everything" if it runs outside a sandbox.
+    # What it shares with the machine: "disk", "processes", "real-time", or "everything" if it runs outside a sandbox.
     shares: list[str] = field(default_factory=list)
     # About how long it takes, if that is long enough to matter to the order.
     seconds: float = 0
@@ -60,7 +60,7 @@ class Sandbox:
     """A job's own namespaces, folders, disk and parent cgroups."""
 
     def __init__(self, shares: list[str], number: int) -> None:
-        self.cgroups = cgroups.Parent(number)
+        self.cgroups = cgroups.Parent(number, "real-time" in shares)
         self.folder = tempfile.mkdtemp(prefix="test-", dir="/var/tmp")
         processes = [] if "processes" in shares else ["--pid", "--fork", "--mount-proc"]
         disk = "machine" if "disk" in shares else "own"
