@@ -355,7 +355,7 @@ impl<'a> Survey<'a> {
             return Err(Miss::Memory { free: free.memory });
         }
         let Consent { worst_tail, despite } =
-            consent(self, (host, view), (job.id, need.cpu), urgency)?;
+            consent(self, (host, view), (job, need.cpu), urgency)?;
         // The router has no reservation. An accepted promise is better off beside it than nowhere.
         let routing = if urgency == Urgency::New { view.digest.router_cpu } else { Millicores(0) };
         let measured_free = free.cpu - self.overuse(host, view, job.id) - routing;

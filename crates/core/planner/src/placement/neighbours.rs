@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_ledger::{Host, Task};
+use tailbound_ledger::{Host, Job, Task};
 use tailbound_model::{Class, JobId, Millicores};
 use tailbound_wire::{BudgetState, Resident, Tail};
 
@@ -113,9 +113,11 @@ pub(super) fn uncrowded_room(survey: &Survey, host: &Host, view: &HostView) -> M
 pub(super) fn consent(
     survey: &Survey,
     (host, view): (&Host, &HostView),
-    (job, need): (JobId, Millicores),
+    (owner, need): (&Job, Millicores),
     urgency: Urgency,
 ) -> Result<Consent, Miss<'static>> {
+    let (job, is_new_promise) =
+        (owner.id, urgency == Urgency::New && owner.spec().template.promise.is_some());
     // Not every call is seen, but a caller suffers when its dependency does.
     let is_ill_here = urgency == Urgency::Owed
         && view.residents().any(|(it, _)| it.job == job && !it.warming && it.budget.bad_for >= 2);
@@ -167,7 +169,7 @@ pub(super) fn consent(
         };
         // A spike in a warm-up is of an earlier launch.
         if worst > 1.0
-            && urgency == Urgency::New
+            && is_new_promise
             && !(has_room()
                 && (is_failing() || is_spike_its_own(view, usage.spikes, was_everywhere)))
         {
@@ -179,7 +181,7 @@ pub(super) fn consent(
         consent.worst_tail = consent.worst_tail.max(worst);
         let is_here =
             |it: &Task| it.job == other && it.class == Class::Guaranteed && !it.is_stopping();
-        if urgency == Urgency::New
+        if is_new_promise
             && host.tasks.values().any(|task| is_here(task))
             && !waits_for_it(other)
             && !(need <= uncrowded_room(survey, host, view)

@@ -38,7 +38,7 @@ impl Opening {
         (host, measurement_age_ms): (HostId, u32),
     ) -> Grant {
         let Self { index, replaces, reason } = self.clone();
-        let (place, need) = (survey.ledger.host(host), (job.id, job.current.cpu));
+        let (place, need) = (survey.ledger.host(host), (job, job.current.cpu));
         let consent =
             survey.view(place).and_then(|view| consent(survey, (place, view), need, urgency).ok());
         Grant {

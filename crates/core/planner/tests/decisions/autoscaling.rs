@@ -214,6 +214,8 @@ fn bars_after_spikes(spike: Program, times: u32, everywhere: bool) -> Option<Obs
         world.programs.insert("web", if everywhere { program } else { usual });
         world.run(seconds);
     }
+    // A spike bars only promises.
+    world.accept("cache cache; class = 'reserved'; cpu = 0.1; require.host = 'h1'");
     let request = crate::world::submit("new new; promise; require.host = 'h1'");
     match world.request(request) {
         tailbound_ledger::Outcome::Refused(tailbound_ledger::Refusal::NoRoom(it)) => {
