@@ -23,7 +23,7 @@ bodies! {
         pub promised_rate: Option<u64>,
         /// An estimate. Only `proven_rate` is sure, and a promise above the high end is refused.
         pub rate: RateRange,
-        /// The highest rate at which traffic or a load test has shown it to hold.
+        /// The highest rate that the whole service has served within its targets, under traffic or a load test.
         pub proven_rate: Option<f64>,
         /// What sets the high end, as a clause. Null while the range is too wide to tell.
         pub limit: Option<String>,

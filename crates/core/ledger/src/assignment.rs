@@ -121,7 +121,7 @@ impl Ledger {
         let driven = driven.filter(|_| matches!(task.trial, Some(Trial::Driven(_))));
         let load_test = driven.map(|(test, promise)| {
             let rate = promise.rate as f32 / job.current.replicas.max(1) as f32;
-            Arc::new(TestOrder { http: test.http.clone(), rate })
+            Arc::new(TestOrder { http: test.http.clone(), rate, shared: job.shared_limit })
         });
         let volume = job.volume_of(task).map(|id| self.volume_use(id, task.host));
         let run = job.run_numbered(task.run);

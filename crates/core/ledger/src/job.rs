@@ -105,6 +105,9 @@ pub struct Job {
     /// Its best-effort tasks that are on hosts.
     #[serde(default)]
     pub(crate) placed: crate::usage::Placed,
+    /// What its latest load test owed to live requests.
+    #[serde(default)]
+    pub(crate) shared_limit: Option<tailbound_wire::SharedLimit>,
 }
 
 /// One version of a job, with what has been learned about its size.

@@ -3,11 +3,14 @@
 //! The rate doubles in short steps until they miss. Longer ones then rise while they hold and fall
 //! when they miss, so that they gather about the limit, which [`findings`] reads off them all. The
 //! last steps measure the CPU of lower rates, now that the program is warm.
+//!
+//! A test that shares a dependency with live requests must not look for the limit, since they would
+//! miss with it. It rises in small steps, and turns back at the first queue.
 
 use std::time::Duration;
 
 use tailbound_model::Point;
-use tailbound_wire::TestEnd;
+use tailbound_wire::{SharedLimit, TestEnd};
 
 use crate::load_limit::findings;
 
@@ -20,6 +23,8 @@ const STRIDE: f32 = 0.05;
 const LENGTHENING: f32 = 1.5;
 /// A step that holds at this many times the rate that ended the doubling shows that the limit has moved.
 const MOVED: f32 = 1.25;
+/// How a test that shares a dependency rises. A queue then grows by at most a quarter more before it is seen.
+const CAREFUL_RISE: f32 = 1.25;
 /// A long step has enough requests for this many to miss within the promise, if its time allows.
 const TAIL_REQUESTS: f32 = 7.0;
 /// Steps are planned to fill this share of their room.
@@ -36,6 +41,25 @@ pub struct Step {
     pub rate: f32,
     /// For how long.
     pub seconds: f32,
+    /// If set, the step misses at once when a [`QueueWatch`](crate::QueueWatch) with this time sees a queue.
+    pub slow: Option<Duration>,
+}
+
+/// The times that bound a test which shares a dependency with live requests.
+#[derive(Clone, Copy, Debug)]
+struct Sharing {
+    own_target: Duration,
+    live_target: Duration,
+    /// The lowest median of a step that held.
+    usual: Option<Duration>,
+}
+
+impl Sharing {
+    /// The test's queue may take half of what any live request can spare.
+    fn slow(self) -> Duration {
+        let spare = |usual| self.own_target.saturating_sub(usual).min(self.live_target);
+        self.usual.map_or(self.own_target, |usual| usual + spare(usual) / 2)
+    }
 }
 
 /// What came of a [`Step`].
@@ -72,6 +96,7 @@ pub struct LoadSearch {
     end: TestEnd,
     /// Once the search is over: the lower rates that are left, the next last, and the points so far.
     closing: Option<(Vec<f32>, Vec<Point>)>,
+    sharing: Option<Sharing>,
 }
 
 impl LoadSearch {
@@ -91,7 +116,15 @@ impl LoadSearch {
             spoiled: 0,
             end: TestEnd::Bound,
             closing: None,
+            sharing: None,
         }
+    }
+
+    /// For a replica with this tightest target, whose requests may queue where live ones do.
+    pub fn sharing(self, limit: SharedLimit, own_target: Duration) -> Self {
+        let cap = limit.rate.map_or(MAX_RATE, |rate| rate as f32);
+        let sharing = Some(Sharing { own_target, live_target: limit.target, usual: None });
+        Self { cap, rate: self.rate.min(cap), sharing, ..self }
     }
 
     /// The step to take, unless the test is over.
@@ -106,12 +139,24 @@ impl LoadSearch {
             }
             (None, None) => (self.rate, (10.0 / self.rate).clamp(1.0, 3.0)),
         };
-        Some(Step { rate, seconds: seconds.max(3.0 / rate).min(10.0) })
+        let slow = self.sharing.map(Sharing::slow);
+        Some(Step { rate, seconds: seconds.max(3.0 / rate).min(10.0), slow })
     }
 
     /// Takes in the latest step, which ended `elapsed` after the test began.
     pub fn handle_step(&mut self, elapsed: Duration, outcome: StepOutcome) {
-        let StepOutcome { point, served, fullness, spoiled } = outcome;
+        let StepOutcome { point, served, mut fullness, mut spoiled } = outcome;
+        match &mut self.sharing {
+            Some(Sharing { usual, .. }) if point.held => {
+                let median = Duration::from_secs_f32(point.p50);
+                *usual = Some(usual.map_or(median, |usual| usual.min(median)));
+            }
+            // Once a lower rate has held, a miss may mean that the dependency is full.
+            Some(Sharing { usual: Some(_), .. }) if spoiled.is_none() => {
+                (spoiled, fullness) = (Some(TestEnd::Neighbours), 1.0);
+            }
+            _ => {}
+        }
         if let Some((rates, points)) = &mut self.closing {
             rates.truncate(if spoiled.is_some() { 0 } else { rates.len() - 1 });
             return points.extend((point.held && spoiled.is_none()).then_some(point));
@@ -167,11 +212,12 @@ impl LoadSearch {
         let most = room.min(self.cap);
         // Compilers may have warmed, and the search then begins again.
         let has_moved = self.rate > MOVED * self.overshoot || !self.ever_held;
-        if has_moved && elapsed < MOST_TIME / 2 && 2.0 * self.rate <= most {
+        let rise = self.sharing.map_or(2.0, |_| CAREFUL_RISE);
+        if has_moved && elapsed < MOST_TIME / 2 && rise * self.rate <= most {
             (self.near_since, self.steps) = (None, Vec::new());
         }
         (self.ever_held, self.spoiled) = (true, 0);
-        let wanted = self.rate * self.near_since.map_or(2.0, |_| self.stride().exp());
+        let wanted = self.rate * self.near_since.map_or(rise, |_| self.stride().exp());
         let is_top = self.near_since.is_some() && most < self.rate * STRIDE.exp();
         if wanted > most {
             self.near_since.get_or_insert(elapsed);
@@ -226,6 +272,7 @@ mod tests {
             cold,
             origin: Origin::LoadTest,
             at: 0,
+            total: 0.0,
         }
     }
 
@@ -234,7 +281,7 @@ mod tests {
     fn search(promised: f32, room: f32, limit: impl Fn(f32) -> f32) -> (f32, TestEnd, f32, f32) {
         let (mut search, mut now, mut highest) =
             (LoadSearch::new(promised, 0.01, Duration::ZERO), 0.0, 0.0);
-        while let Some(Step { rate, seconds }) = search.next_step() {
+        while let Some(Step { rate, seconds, .. }) = search.next_step() {
             let (held, cores) = (rate <= limit(now), rate / 1e3);
             let point = Point {
                 cores,
@@ -288,7 +335,7 @@ mod tests {
         for (base, power) in [(0.1, 20), (0.5, 1), (0.9, 1)] {
             let (mut search, mut now) =
                 (LoadSearch::new(300.0, 0.01, Duration::ZERO), Duration::ZERO);
-            while let Some(Step { rate, seconds }) = search.next_step() {
+            while let Some(Step { rate, seconds, .. }) = search.next_step() {
                 let tail = base + (1.0 - base) * (rate / 1e3).powi(power);
                 let point = point(rate, seconds, tail);
                 now += Duration::from_secs_f32(seconds);
@@ -307,7 +354,7 @@ mod tests {
     fn a_newcomer_that_takes_most_of_the_room_lowers_the_steps_at_once() {
         let mut search = LoadSearch::new(100.0, 0.01, Duration::ZERO);
         for number in 0.. {
-            let Some(Step { rate, seconds }) = search.next_step() else { break };
+            let Some(Step { rate, seconds, .. }) = search.next_step() else { break };
             let fullness = rate / if number < 7 { 4000.0 } else { 200.0 };
             let point = point(rate, seconds, 1.0);
             let spoiled = (fullness >= 1.0).then_some(TestEnd::Room);

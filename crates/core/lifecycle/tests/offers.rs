@@ -113,13 +113,25 @@ impl Machine {
 
     fn offer(&mut self) -> f64 {
         let mut search = LoadSearch::new(100.0, 0.01, Duration::ZERO);
-        while let Some(Step { rate, seconds }) = search.next_step() {
+        while let Some(Step { rate, seconds, .. }) = search.next_step() {
             let hopeless = (0.1 * rate * seconds) as usize + 5;
             let (tail, served) = self.send(rate.into(), seconds.into(), hopeless);
             let ([cores, mean, p50, p90, cold], origin) = ([1.0; 5], Origin::LoadTest);
             let held = tail <= 1.0;
-            let point =
-                Point { rate, cores, mean, p50, p90, tail, held, seconds, cold, origin, at: 0 };
+            let point = Point {
+                rate,
+                cores,
+                mean,
+                p50,
+                p90,
+                tail,
+                held,
+                seconds,
+                cold,
+                origin,
+                at: 0,
+                total: 0.0,
+            };
             let outcome = StepOutcome { point, served, fullness: 0.0, spoiled: None };
             search.handle_step(Duration::from_secs_f64(self.seconds), outcome);
         }

@@ -34,6 +34,8 @@ pub const ADDED: &[Added] = &[
     (2, "Host", "written_off"),
     (2, "Declaration", "unroutable"),
     (2, "Release", "ran_badly"),
+    (3, "Point", "total"),
+    (3, "Job", "shared_limit"),
 ];
 
 /// The version of this program.

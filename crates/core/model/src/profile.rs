@@ -53,6 +53,24 @@ pub struct Point {
     pub origin: Origin,
     /// When it was measured, in milliseconds on the cluster's steady clock. 0 for a load test.
     pub at: u64,
+    /// The requests a second that all the replicas together served in time meanwhile. 0 if only one is known to have.
+    pub total: f32,
+}
+
+impl Point {
+    /// A wait of less than these seconds may be the kernel's or the network's.
+    const LEAST_WAIT: f32 = 0.000_5;
+
+    /// Whether its requests mostly wait, perhaps for something that other replicas need too.
+    pub fn mostly_waits(&self) -> bool {
+        let computes = self.cores / self.rate;
+        self.cores > 0.0 && self.mean - computes > computes.max(Self::LEAST_WAIT)
+    }
+
+    /// The rate that the whole service has served, counting no more than `serving` replicas.
+    pub fn served(&self, serving: u32) -> f32 {
+        self.total.max(self.rate).min(self.rate * serving as f32)
+    }
 }
 
 /// The evidence from which a program's capacity is worked out.

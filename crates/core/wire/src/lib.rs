@@ -29,7 +29,7 @@ pub use digest::{
     BatchUse, Delivery, Digest, Resident, Supervised, Tail, Throttle, USEFUL_LIFE, Unwatched, Work,
 };
 pub use exec::{ExecInput, ExecProgress, ExecQuery, ExecStep, Terminal};
-pub use load_test::{TestEnd, TestOrder, TestResult};
+pub use load_test::{SharedLimit, TestEnd, TestOrder, TestResult};
 pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
 pub use report::{
     Alive, CpuTime, Ending, Harm, Hello, NO_USERS, Notice, NoticeKind, Phase, Report,

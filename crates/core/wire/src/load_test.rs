@@ -1,5 +1,7 @@
 //! A load test of one replica that gets no traffic yet.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tailbound_model::{Profile, TaskId};
 
@@ -10,6 +12,17 @@ pub struct TestOrder {
     pub http: String,
     /// The replica's part of the promised rate.
     pub rate: f32,
+    /// Set if its requests may queue where live ones do.
+    pub shared: Option<SharedLimit>,
+}
+
+/// What a load test owes to the live requests with which it shares a dependency.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SharedLimit {
+    /// The tightest of their targets.
+    pub target: Duration,
+    /// The lowest rate that a dependency promises.
+    pub rate: Option<u64>,
 }
 
 /// What a load test found.

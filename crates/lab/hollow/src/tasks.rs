@@ -180,6 +180,7 @@ impl Tasks {
                 cold,
                 origin,
                 at: 0,
+                total: 0.0,
             };
             let profile = Profile { points: vec![point], ..Profile::default() };
             let kind =

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tailbound_model::{JobId, Profile};
-use tailbound_wire::TestResult;
+use tailbound_model::{JobId, Point, Profile};
+use tailbound_wire::{SharedLimit, TestResult};
 
-use crate::{Conflict, HostId, Ledger, TaskRef, Trial};
+use crate::{Conflict, HostId, Job, Ledger, TaskRef, Trial};
 
 impl Ledger {
     pub(crate) fn learn_profile(
@@ -27,11 +27,34 @@ impl Ledger {
     }
 
     pub(crate) fn drive(&mut self, task: TaskRef) -> Result<(), Conflict> {
-        self.task(task).filter(|task| task.trial.is_some()).ok_or(Conflict::Task)?;
+        let id = self.task(task).filter(|task| task.trial.is_some()).ok_or(Conflict::Task)?.job;
+        if self.cluster_version() >= 3 {
+            self.job_mut(id).shared_limit = self.shared_limit(&self.jobs[&id]);
+        }
         let now = self.stamp.steady;
         self.edit_task(task, |task| task.trial = Some(Trial::Driven(now)));
         self.reassign(task.host);
         Ok(())
+    }
+
+    /// A version that serves, and mostly waits, may depend on something that the cluster does not know.
+    fn shared_limit(&self, job: &Job) -> Option<SharedLimit> {
+        let dependencies = self.dependencies(job);
+        let serving = job.stable().filter(|it| it.version != job.current.version);
+        let waits = |profile: &Arc<Profile>| profile.points.iter().any(Point::mostly_waits);
+        if dependencies.is_empty() && !serving.and_then(|it| it.profile.as_ref()).is_some_and(waits)
+        {
+            return None;
+        }
+        let theirs = dependencies.iter().filter_map(|it| it.spec().template.promise.as_ref());
+        let own = serving.into_iter().chain([&job.current]);
+        let promises = own.filter_map(|it| it.spec.template.promise.as_ref()).chain(theirs.clone());
+        let relied_on = dependencies.iter().filter_map(|it| Some(it.reliance()?.target));
+        let targets = promises.flat_map(|it| it.targets.iter().copied()).chain(relied_on);
+        Some(SharedLimit {
+            target: targets.map(|it| it.latency).min()?,
+            rate: theirs.map(|it| it.rate).min(),
+        })
     }
 
     /// Keeps a host's result, if that test was ordered.

@@ -256,6 +256,7 @@ impl Ledger {
             vouched: None,
             exposure: None,
             ties: None,
+            shared_limit: None,
             forecast: None,
             lengths: Lengths::default(),
             templates: BTreeMap::new(),

@@ -130,6 +130,10 @@ impl<'a> Survey<'a> {
         let most = |of: &dyn Fn(&Replica) -> bool| mean(&|it, _| u8::from(of(it)).into()) > 0.5;
         let cores = mean(&|it, usage| usage.recent.cores * self.present_worth(it.host));
         let (rate, tail) = (mean(&|_, it| it.recent.rate), mean(&|_, it| it.recent.tail));
+        let in_time = busy.iter().filter(|(it, (_, usage))| {
+            usage.recent.tail <= 1.0 && it.budget() == BudgetState::Within
+        });
+        let total = in_time.map(|(_, (_, usage))| usage.recent.rate).sum();
         let held = tail <= 1.0 && most(&|it| it.budget() == BudgetState::Within);
         let pressed = most(&|it| self.is_pressed(it));
         let failing = mean(&|_, usage| usage.breach.outcomes.failed_share()) > NOTABLE;
@@ -167,6 +171,7 @@ impl<'a> Survey<'a> {
             },
             origin: if held || is_knee { Origin::Traffic } else { Origin::CpuOnly },
             at: self.ledger.stamp().steady.0,
+            total: if self.ledger.cluster_version() >= 3 { total } else { 0.0 },
         };
         let random_arrivals = mean(&|_, usage| u8::from(usage.arrives_at_random()).into()) > 0.5;
         Some(Profile { points: vec![point], idle: first.idle, workers, random_arrivals })
@@ -206,6 +211,7 @@ fn shape(profile: &Profile) -> impl Iterator<Item = impl PartialEq> {
 fn differ(ours: &Point, theirs: &Point) -> bool {
     let apart = |a: f32, b: f32, share: f32| (a - b).abs() > share * a.max(b);
     apart(ours.rate, theirs.rate, NOTABLE / 2.0)
+        || apart(ours.total, theirs.total, NOTABLE / 2.0)
         || apart(ours.cores, theirs.cores, NOTABLE)
         || apart(ours.cold, theirs.cold, NOTABLE)
         || apart(ours.tail + 1.0, theirs.tail + 1.0, 2.0 * NOTABLE)
@@ -290,6 +296,7 @@ fn add(points: &mut Vec<Point>, mut new: Point, expected: Option<super::Range>) 
                     cores,
                     cold: old.cold,
                     seconds: old.seconds.max(new.seconds),
+                    total: old.total.max(new.total),
                     ..new
                 };
             }
@@ -319,6 +326,7 @@ fn the_same_measurement_rescales_higher_rates_only_once() {
         cold: 1.0,
         origin: Origin::Traffic,
         at: 0,
+        total: 0.0,
     };
     let profile = |points: &[(f32, f32)]| Profile {
         points: points.iter().copied().map(point).collect(),

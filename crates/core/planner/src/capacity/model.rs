@@ -150,9 +150,34 @@ impl<'a> Model<'a> {
 
     /// The measurement that proves the highest rate on `cores`.
     pub(crate) fn proof(self, cores: f32) -> Option<&'a Point> {
+        self.proofs(cores).next_back()
+    }
+
+    /// The highest rate that the whole service has served in time, counting no more than `serving` replicas.
+    pub(crate) fn served(self, cores: f32, serving: u32) -> Option<f32> {
+        self.proofs(cores).map(|point| point.served(serving)).reduce(f32::max)
+    }
+
+    /// Whether the evidence supports `rate` for `count` replicas together. Replicas that share a limit
+    /// add nothing to each other until they have been seen to. They may if they `have_dependencies`.
+    pub(crate) fn supports_in_all(
+        self,
+        (rate, count): (f32, u32),
+        cores: f32,
+        have_dependencies: bool,
+    ) -> bool {
+        let Some(proof) = self.proof(cores) else { return false };
+        // Earlier releases kept no total, but their traffic reached every replica.
+        let is_unknown = proof.origin == Origin::Traffic && proof.total == 0.0;
+        let adds_up = is_unknown || !have_dependencies && !proof.mostly_waits();
+        let served = self.served(cores, count).filter(|_| !adds_up);
+        self.supports(rate / served.map_or(count as f32, |served| served / proof.rate), cores)
+    }
+
+    fn proofs(self, cores: f32) -> impl DoubleEndedIterator<Item = &'a Point> {
         let knee = self.knee().map_or(f32::INFINITY, |knee| knee.rate);
         let usable = self.usable(cores).high;
-        self.points().iter().filter(tells_tail).rfind(|point| {
+        self.points().iter().filter(tells_tail).filter(move |point| {
             let lasted = point.origin == Origin::LoadTest || point.seconds >= PROOF_SECONDS;
             point.held && lasted && point.rate < knee && point.cores <= usable
         })

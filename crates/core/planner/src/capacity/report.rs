@@ -22,7 +22,7 @@ pub(crate) const NO_ROOM: &str =
 pub struct Capacity {
     /// For one replica. The low end is 0 if nothing is proven.
     pub each: Range,
-    /// The highest rate at which one replica was seen to hold.
+    /// The highest rate at which the whole service was seen to hold, with no more than `serving` replicas.
     pub proven: Option<f32>,
     /// The replicas that serve at the worst: all, or with three or more, those left by a lost host.
     pub serving: u32,
@@ -82,13 +82,11 @@ impl<'a> Survey<'a> {
         let rates = (1..=CURVE_POINTS).map(|at| top * at as f32 / CURVE_POINTS as f32);
         let is_known =
             |limit: &Limit| matches!(limit, Limit::Missed(_)) || each.high <= TOO_WIDE * each.low;
+        let serving = Losses::of(self.ledger, job).survivors(job.current.replicas);
         Some(Capacity {
             each,
-            proven: model
-                .proof(room.low)
-                .filter(|_| !self.may_fail_unseen(job))
-                .map(|point| point.rate),
-            serving: Losses::of(self.ledger, job).survivors(job.current.replicas),
+            proven: model.served(room.low, serving).filter(|_| !self.may_fail_unseen(job)),
+            serving,
             limit: model.ceiling(room.high).map(|(_, limit)| limit).filter(is_known),
             points: model.points().to_vec(),
             curve: rates.filter_map(|rate| Some((rate, model.tail(rate, room.low)?))).collect(),
@@ -113,17 +111,18 @@ impl<'a> Survey<'a> {
 
     /// Says up to what rate the job's promise is proven, as a clause.
     pub(crate) fn proven_so_far(&self, job: &'a Job, model: Option<Model>, cores: f32) -> String {
-        let replicas = job.current.replicas as f32;
+        let replicas = job.current.replicas;
         let promised = grouped(job.spec().template.promise.as_ref().map_or(0, |it| it.rate));
         let model = model.filter(|_| !self.may_fail_unseen(job));
-        let Some((model, proof)) = model.and_then(|it| Some((it, it.proof(cores)?))) else {
+        let Some((model, proven)) = model.and_then(|it| Some((it, it.served(cores, replicas)?)))
+        else {
             return format!(
                 "none of the {promised} requests a second that it promises is proven yet"
             );
         };
-        let (proven, likely) = (proof.rate * replicas, model.rate(cores).low * replicas);
+        let likely = model.rate(cores).low * replicas as f32;
         let beyond = match likely > 1.05 * proven {
-            true => format!(", and its measurements support {}", whole(likely)),
+            true => format!(", with an estimate of {}", whole(likely)),
             false => String::new(),
         };
         format!(

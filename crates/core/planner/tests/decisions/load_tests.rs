@@ -170,3 +170,44 @@ fn a_first_version_that_stumbles_at_its_start_is_tested_once_it_is_up() {
     world.run(10);
     assert_eq!((world.job("web").rollout, world.ready("web").len()), (Rollout::Complete, 1));
 }
+
+#[test]
+fn one_replicas_test_proves_only_what_it_served_and_replicas_that_share_a_store_do_not_add_up() {
+    for (calls, state) in [("", PromiseState::Holding), ("'store'", PromiseState::Probation)] {
+        let mut world = World::new(2, 8.0);
+        let serving =
+            |requests| Program { cores: 0.000_5 * f64::from(requests), requests, ..TESTED };
+        let proven = |world: &World| world.survey().capacity(world.job("web")).unwrap().proven;
+        let assessed = |world: &World| world.survey().assess(world.job("web")).state.unwrap();
+        world.accept("store store; class = 'reserved'");
+        world.programs.insert("web", TESTED);
+        world.accept(&job("web", 3000, &format!("replicas = 2; depends_on = [{calls}]")));
+        world.run(5);
+        world.programs.insert("web", serving(300));
+        world.run(45);
+        assert_eq!((proven(&world), assessed(&world)), (Some(1800.0), state));
+        world.programs.insert("web", serving(1500));
+        world.run(45);
+        assert_eq!((proven(&world), assessed(&world)), (Some(3000.0), PromiseState::Holding));
+    }
+}
+
+#[test]
+fn a_test_is_told_of_the_live_promises_that_share_what_it_waits_for() {
+    let limit = |store: &str, old: Program| {
+        let mut world = World::new(2, 8.0);
+        world.accept("store store; promise = 'p99 under 10 ms at 200 rps'");
+        world.programs.insert("web", old);
+        world.accept("web web; promise = 'p99 under 25 ms at 100 rps'");
+        world.run(30);
+        world.accept(&job("web", 100, &format!("env.V = '2'; depends_on = [{store}]")));
+        world.run(3);
+        let tasks = world.ledger.hosts_after("").flat_map(|it| world.ledger.assignment(it).tasks);
+        let order = tasks.filter_map(|(_, task)| task.load_test.clone()).next().unwrap();
+        order.shared.map(|it| (it.target.as_millis(), it.rate))
+    };
+    let computes = Program { cores: 0.1, requests: 100, in_spans: 1.0, ..IDLE };
+    assert_eq!(limit("", computes), None);
+    assert_eq!(limit("'store'", computes), Some((10, Some(200))));
+    assert_eq!(limit("", Program { in_spans: 5.0, ..computes }), Some((25, None)));
+}

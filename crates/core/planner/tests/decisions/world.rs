@@ -606,6 +606,7 @@ fn test_result(task: TaskId, program: Program) -> Option<Notice> {
         cold: 1.0,
         origin: Origin::LoadTest,
         at: 0,
+        total: 0.0,
     };
     let points = [(0.2, 0.1), (0.9, 0.7), (1.06, 2.0)].map(point);
     let points = points.into_iter().filter(|point| point.held || !program.cramped).collect();

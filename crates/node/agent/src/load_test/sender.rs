@@ -13,6 +13,7 @@ use rustix::{
     event::{Timespec, poll},
     time::{ClockId, clock_gettime},
 };
+use tailbound_lifecycle::QueueWatch;
 use tailbound_model::Promise;
 use tailbound_sketch::{Recorder, Summary};
 
@@ -31,6 +32,8 @@ pub(super) struct Volley<'a> {
     /// For each thread.
     pub(super) rate: f32,
     pub(super) length: Duration,
+    /// See [`tailbound_lifecycle::Step::slow`].
+    pub(super) slow: Option<Duration>,
     /// A thread ends the step once this many of its requests have failed or missed every target.
     pub(super) hopeless: u64,
     pub(super) stop: AtomicBool,
@@ -58,6 +61,7 @@ struct Flight<'a> {
     /// Each with the time at which its request was due.
     busy: Vec<(Duration, Connection)>,
     waiting: VecDeque<Duration>,
+    queue: Option<QueueWatch>,
     recorder: Recorder,
     missed: u64,
     failure: Option<String>,
@@ -80,6 +84,7 @@ impl Sender {
             idle: &mut self.idle,
             busy: Vec::new(),
             waiting: VecDeque::new(),
+            queue: volley.slow.map(QueueWatch::new),
             recorder: Recorder::new(&volley.promise.targets),
             missed: 0,
             failure: None,
@@ -91,9 +96,12 @@ impl Sender {
             let now = flight.started.elapsed();
             while next <= now.min(volley.length) {
                 flight.waiting.push_back(next);
+                flight.queue.iter_mut().for_each(|queue| queue.handle_sent(next));
                 next += gap();
             }
-            if volley.stop.fetch_or(flight.missed >= volley.hopeless, Relaxed) {
+            let must_end = flight.missed >= volley.hopeless
+                || flight.queue.as_ref().is_some_and(|queue| queue.is_queueing(now));
+            if volley.stop.fetch_or(must_end, Relaxed) || must_end {
                 flight.waiting.clear();
                 next = Duration::MAX;
             }
@@ -164,6 +172,9 @@ impl Flight<'_> {
 
     fn judge(&mut self, due: Duration, failure: Option<String>) {
         let latency = self.started.elapsed().saturating_sub(due);
+        if let Some(queue) = self.queue.as_mut().filter(|_| failure.is_none()) {
+            queue.handle_answer(due + latency, due);
+        }
         self.recorder.record(latency, failure.is_some());
         self.missed += u64::from(failure.is_some() || latency > self.volley.promise.loosest());
         self.failure = failure.or(self.failure.take());

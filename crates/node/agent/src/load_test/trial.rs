@@ -64,8 +64,11 @@ impl Trial {
             url.path()
         );
         let rarity = 1.0 - self.promise.targets.last()?.quantile.share() as f32;
-        let (mut search, started) =
-            (LoadSearch::new(self.order.rate, rarity, self.warmup), Instant::now());
+        let mut search = LoadSearch::new(self.order.rate, rarity, self.warmup);
+        if let Some(limit) = self.order.shared {
+            search = search.sharing(limit, self.promise.targets.iter().map(|it| it.latency).min()?);
+        }
+        let started = Instant::now();
         let (mut senders, mut workers) = (Vec::new(), WorkerCounter::default());
         while let Some(step) = search.next_step() {
             let waited = Instant::now();
@@ -102,6 +105,7 @@ impl Trial {
             promise: &self.promise,
             rate,
             length: Duration::from_secs_f32(step.seconds),
+            slow: step.slow,
             hopeless: (HOPELESS * allowed * rate * step.seconds) as u64 + 5,
             stop: self.neighbours_object().into(),
             cpu: 0.into(),
@@ -148,7 +152,7 @@ impl Trial {
 
     fn point(
         &self,
-        Step { rate, seconds }: Step,
+        Step { rate, seconds, .. }: Step,
         requests: &Summary,
         cpu: f32,
         held: bool,
@@ -169,6 +173,7 @@ impl Trial {
             cold: 1.0,
             origin: Origin::LoadTest,
             at: 0,
+            total: 0.0,
         }
     }
 }

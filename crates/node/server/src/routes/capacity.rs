@@ -60,7 +60,7 @@ fn view<'a>(survey: &Survey<'a>, job: &'a Job, asked: Option<u64>) -> Capacity {
     let rate = asked.unwrap_or(promise.rate);
     let [least, enough] = survey.replicas_needed(job, &capacity, rate as f32);
     view.rate = RateRange { low: whole(capacity.each.low), high: whole(capacity.each.high) };
-    view.proven_rate = capacity.proven.and_then(whole);
+    view.proven_rate = capacity.proven.and_then(known).map(f64::floor);
     view.limit = capacity.limit.map(|limit| limit.to_string());
     view.serving = capacity.serving;
     view.needed = Some(ReplicasNeeded { rate, least, enough });
