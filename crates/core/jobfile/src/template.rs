@@ -412,7 +412,15 @@ pub(crate) fn set<T: Ord>(
 }
 
 fn span_name(text: &str) -> Result<String, String> {
-    if text.trim_end_matches('*').contains('*') {
+    // A star may be part of a blank, as in `{name:.*}`, `:name(.*)` and `/*name`, and is no glob.
+    let (start, mut depth) = (text.trim_end_matches('*'), 0);
+    let is_glob = |(at, it): (usize, char)| {
+        depth += i32::from("{(".contains(it)) - i32::from("})".contains(it));
+        let is_name = |it: &str| it.chars().all(|it| it.is_ascii_alphanumeric() || it == '_');
+        let is_blank = || start[..at].ends_with('/') && is_name(&text[at + 1..]);
+        it == '*' && !(depth > 0 && start[..at].contains('/') || is_blank())
+    };
+    if start.char_indices().any(is_glob) {
         return Err("`*` only matches an ending; write a name such as \"GET /health*\"".into());
     }
     Ok(text.to_owned())

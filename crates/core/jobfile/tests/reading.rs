@@ -462,3 +462,15 @@ fn a_team_below_require_is_a_label() {
     let job = tailbound_jobfile::parse("name = 'a'\ncommand = ['true']\n[require]\nteam = 'pay'");
     assert_eq!(tailbound_jobfile::to_json(&job.unwrap())["require"]["team"], "pay");
 }
+
+#[test]
+fn a_star_may_be_part_of_a_blank_in_spans_and_is_no_glob() {
+    let read =
+        |it| with(&format!("promise = 'p99 < 1s at 1 rps'\nspans = {{ include = ['{it}'] }}"));
+    for route in ["/a/{*name}", "GET /a/*name", "/a/{name:.*}/b", "/a/:name(.*)", "/a/{b}/*"] {
+        read(route).expect(route);
+    }
+    for glob in ["/*-preview", "/*.png", "/a/*/b", "*name", "/a*b", "/{a}*b", "job (*)"] {
+        read(glob).expect_err(glob);
+    }
+}

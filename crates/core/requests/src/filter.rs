@@ -2,9 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use regex::bytes::Regex;
 use tailbound_model::SpanFilter;
 
-use crate::protocol::METHODS;
+use crate::{protocol::METHODS, route_pattern};
 
 /// What a request is known by. Any part may be empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -47,11 +48,20 @@ pub enum Verdict {
 #[derive(Debug, Default)]
 struct Pattern {
     text: String,
+    /// Its method, if it names one, and its paths, if it is a route with blanks.
+    route: Option<(Option<String>, Regex)>,
     has_matched: AtomicBool,
     has_matched_at_port: AtomicBool,
 }
 
 impl Pattern {
+    fn new(text: &str) -> Self {
+        let named = text.split_once(' ').filter(|(method, _)| !method.contains(['/', '{']));
+        let (method, path) = named.map_or((None, text), |(method, path)| (Some(method), path));
+        let route = route_pattern::compile(path).map(|paths| (method.map(Into::into), paths));
+        Self { text: text.into(), route, ..Self::default() }
+    }
+
     fn matches(&self, names: &Names<'_>, at_port: bool) -> bool {
         let pattern = self.text.as_bytes();
         let after_method = pattern.strip_prefix(names.method).and_then(|it| it.strip_prefix(b" "));
@@ -93,79 +103,11 @@ impl Pattern {
 
     /// Whether it is a route, such as `GET /users/:id`, whose blanks this request's path fills.
     fn is_route_of(&self, names: &Names<'_>) -> bool {
-        let pattern = self.text.as_bytes();
-        let after_method = pattern.strip_prefix(names.method).and_then(|it| it.strip_prefix(b" "));
-        let mut parts = names.bare_path().split(|&byte| byte == b'/');
-        let mut wanted = after_method.unwrap_or(pattern).split(|&byte| byte == b'/');
-        if !wanted.clone().any(is_blank) {
-            return false;
-        }
-        let mut spare = parts.clone().count().saturating_sub(wanted.clone().count());
-        let mut next = |it| parts.nth(if is_wide(it) { std::mem::take(&mut spare) } else { 0 });
-        wanted.all(|it| next(it).is_some_and(|part| fills(it, part)))
-            && (pattern.ends_with(b"*") || parts.next().is_none())
+        self.route.as_ref().is_some_and(|(method, paths)| {
+            method.as_ref().is_none_or(|it| it.as_bytes() == names.method)
+                && paths.is_match(names.bare_path())
+        })
     }
-}
-
-/// Whether a part of a route stands for whatever a request has there.
-fn is_blank(part: &[u8]) -> bool {
-    matches!(part, [b':' | b'<' | b'{', ..] | [b'*', _, ..])
-}
-
-/// Whether it stands for several parts, as the common routers write that.
-fn is_wide(part: &[u8]) -> bool {
-    let starts = ["<path:", "{*", "*"].iter().any(|it| part.starts_with(it.as_bytes()));
-    let ends = [":path}", "...}", "+"].iter().any(|it| part.ends_with(it.as_bytes()));
-    is_blank(part) && (starts || ends || takes_anything(split_blank(part).0))
-}
-
-/// Whether a blank's regular expression is `.*` or `.+`.
-fn takes_anything(blank: &[u8]) -> bool {
-    matches!(
-        blank,
-        [.., b':' | b' ', b'.', b'*' | b'+', b'}'] | [.., b'(', b'.', b'*' | b'+', b')']
-    )
-}
-
-/// Splits a blank from the text that follows it in its part, as in `{id}:cancel` or `:name.json`.
-fn split_blank(part: &[u8]) -> (&[u8], &[u8]) {
-    let mut depth = 0;
-    let mut closes = |byte: &u8| {
-        depth += i32::from(b"{<".contains(byte)) - i32::from(b"}>".contains(byte));
-        depth == 0
-    };
-    let end = match part[0] {
-        b'{' | b'<' => part.iter().position(&mut closes),
-        _ if takes_anything(part) => None,
-        // A final `?` marks an optional blank. Any other begins a query, which no path has.
-        _ => part[1..]
-            .strip_suffix(b"?")
-            .unwrap_or(&part[1..])
-            .iter()
-            .position(|byte| b".:?".contains(byte)),
-    };
-    part.split_at(end.map_or(part.len(), |at| at + 1))
-}
-
-fn fills(wanted: &[u8], part: &[u8]) -> bool {
-    if !is_blank(wanted) {
-        return fits(wanted, part);
-    }
-    let (blank, ending) = split_blank(wanted);
-    let is_number = blank.starts_with(b"<int:") || blank.ends_with(b":int}");
-    let longest = if is_number {
-        part.iter().take_while(|it| it.is_ascii_digit()).count()
-    } else {
-        part.len()
-    };
-    // After one separator another blank may follow, as in `{name}.{kind}`.
-    let follows = |rest: &[u8]| match ending {
-        [separator, next @ ..] if is_blank(next) => {
-            rest.strip_prefix(&[*separator]).is_some_and(|rest| fills(next, rest))
-        }
-        _ => fits(ending, rest),
-    };
-    (1..=longest).rev().any(|at| follows(&part[at..]))
 }
 
 fn fits(pattern: &[u8], text: &[u8]) -> bool {
@@ -184,7 +126,7 @@ pub struct Patterns {
 impl Patterns {
     /// Those of `filter`.
     pub fn new(filter: &SpanFilter) -> Self {
-        let pattern = |text: &String| Pattern { text: text.clone(), ..Pattern::default() };
+        let pattern = |text: &String| Pattern::new(text);
         let [include, exclude] =
             [&filter.include, &filter.exclude].map(|all| all.iter().map(pattern).collect());
         Self { include, exclude, ..Self::default() }
@@ -332,6 +274,36 @@ mod tests {
         for blank in ["{id:[0-9]+}", "{name:[^/]*}", "{name:.*}.png", "{name:.*}/edit"] {
             assert!(!fits(blank, "/files/1/2"), "{blank}");
         }
+    }
+
+    #[test]
+    fn a_blank_takes_what_its_own_expression_does_and_a_wide_one_takes_a_final_slash() {
+        let fits = |route: &str, path| patterns(&[route], &[]).counts_at_port(&get(path));
+        for blank in ["<path:a>", "{a:path}", "{*a}", "{a...}", "*a", ":a+", "{a:.+}", ":a(.*)"] {
+            assert!(fits(&format!("GET /files/{blank}"), "/files/a/b/"), "{blank}");
+        }
+        for (blank, filled, other) in [
+            (":name(.+).txt", "/a/b.txt", "/a/b.png"),
+            (r"{name:.*\.png}", "/a/b.png", "/b.txt"),
+            ("{name:[^/]+}", "/a", "/a/b"),
+            (r"{year:\d{4}}", "/2026", "/search"),
+            ("{kind:a|b}/c", "/b/c", "/a"),
+            ("{id:guid}", "/7-a", "/7/a"),
+            ("{id:int:min(1)}", "/7", "/7/a"),
+            ("{id:(?!new).+}", "/7", "/7/a"),
+            ("{id}/é", "/7/é", "/7/e"),
+        ] {
+            let route = format!("/{blank}");
+            assert!(fits(&route, filled) && !fits(&route, other), "{blank}");
+        }
+    }
+
+    /// To try each end of each blank would take years.
+    #[test]
+    fn a_long_path_is_matched_in_one_pass() {
+        let (filter, dots) = (patterns(&["/{a}.{b}.{c}.{d}.gz"], &[]), ".".repeat(60_000));
+        assert!(!filter.counts_at_port(&get(&format!("/{dots}"))));
+        assert!(filter.counts_at_port(&get(&format!("/{dots}gz"))));
     }
 
     #[test]

@@ -20,6 +20,7 @@ mod meter;
 mod port;
 mod protocol;
 mod queues;
+mod route_pattern;
 mod routes;
 
 pub use derived::Calm;

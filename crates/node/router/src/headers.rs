@@ -56,6 +56,10 @@ pub(crate) fn wanted_upgrade(head: &Parts) -> Option<HeaderValue> {
     (is_asked && !is_h2c).then(|| wanted.clone())
 }
 
+pub(crate) fn asks_for_websocket(headers: &HeaderMap) -> bool {
+    words(headers, UPGRADE).any(|it| it.eq_ignore_ascii_case("websocket"))
+}
+
 /// Whether a server might resolve `.` or `..` in it, and so serve another path than the one that a
 /// pattern matched.
 pub(crate) fn has_dot_segments(path: &str) -> bool {

@@ -1,109 +1,79 @@
 //! HTTP/1.1, HTTP/2 and gRPC, balanced for each request.
 
 use std::{
-    convert::Infallible,
     io,
-    pin::{Pin, pin},
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
-    task::{Context, Poll, ready},
     time::Duration,
 };
 
 use bytes::Bytes;
 use http::{
     HeaderMap, HeaderValue, Request, Response, StatusCode, Version,
-    header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE},
+    header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODING},
     request::Parts,
 };
 use http_body_util::{Either, Full};
-use hyper::{
-    body::{Body, Frame, Incoming, SizeHint},
-    service::service_fn,
-    upgrade::OnUpgrade,
-};
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto,
-};
+use hyper::{body::Body, upgrade::OnUpgrade};
+use hyper_util::rt::TokioIo;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use tailbound_model::{Mono, Protocol};
 use tailbound_requests::{HEDGE_HEADER, is_grpc_failure, is_http_failure};
-use tailbound_routing::{Counting, Ending};
+use tailbound_routing::Counting;
 use tailbound_transport::clock;
-use tokio::{io::copy_bidirectional, time::sleep};
+use tokio::time::sleep;
 
 use crate::{
+    coding::Gunzip,
     forward::{Errand, Failure, Miss, Permits, forward},
-    headers, http2,
+    headers,
+    inbound::{Caller, Terms, Upload},
+    relayed::Relayed,
     service::{Chosen, Service},
     socket::Brittle,
-    tape::{Error, Tape},
-    trailers::{Trailed, Trailers},
-    upstream::{BUFFER_BYTES, Download, Lease, MAX_HEADERS, STREAM_WINDOW, Unanswered},
+    tape::Tape,
+    tunnel,
+    upstream::{BUFFER_BYTES, Download, Lease, Unanswered},
     worker::Shift,
 };
 
-const MAX_STREAMS: u32 = 1000;
-/// How many streams a caller may cancel before the router has got to them, as when its deadlines pass together.
-const MAX_CANCELLED: usize = 10_000;
+/// A caller cancels many streams at once when their deadlines pass together.
+const TERMS: Terms =
+    Terms { buffer_bytes: BUFFER_BYTES, streams: 1000, cancelled: 10_000, adds_date: false };
 /// How long a retiring worker leaves an idle HTTP/1 connection open. A close could cross a request,
 /// so it prefers to say `Connection: close` in the next answer.
 const RETIRING_IDLE_LIMIT: Duration = Duration::from_secs(120);
 
-const GRPC_TIMEOUT: &str = "grpc-timeout";
-const GRPC_ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
+pub(crate) const GRPC_TIMEOUT: &str = "grpc-timeout";
+pub(crate) const GRPC_ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
 
 pub(crate) type Reply = Response<Either<Relayed, Full<Bytes>>>;
 
 /// Serves one caller's connection.
 pub(crate) async fn serve(service: Arc<Service>, caller: Brittle, shift: Shift) {
-    let mut builder = auto::Builder::new(TokioExecutor::new());
-    builder.http1().max_buf_size(BUFFER_BYTES).max_headers(MAX_HEADERS).auto_date_header(false);
-    (builder.http2().max_concurrent_streams(MAX_STREAMS).auto_date_header(false))
-        .max_pending_accept_reset_streams(MAX_CANCELLED)
-        .max_header_list_size(BUFFER_BYTES as u32)
-        .max_send_buf_size(STREAM_WINDOW as usize)
-        .initial_stream_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(STREAM_WINDOW * MAX_STREAMS);
-    let (is_http2, mut has_spoken_http2) = tokio::sync::watch::channel(false);
-    let (trailers, caller) = Trailers::on(caller);
-    let handler = service_fn(|request: Request<Incoming>| {
-        let (service, shift, version) = (service.clone(), shift.clone(), request.version());
-        if version == Version::HTTP_2 {
-            is_http2.send_if_modified(|known| !std::mem::replace(known, true));
-        }
-        let trailers = trailers.for_answer_to(&request);
-        async move {
-            let mut reply = handle(&service, request, &shift).await;
-            close_if_last(&mut reply, version, &shift);
-            Ok::<_, Infallible>(reply.map(|body| Trailed::new(body, trailers)))
-        }
-    });
-    let mut connection =
-        pin!(builder.serve_connection_with_upgrades(TokioIo::new(caller), handler));
-    let has_idled = async {
+    let has_idled = async || {
         shift.over().await;
         sleep(RETIRING_IDLE_LIMIT).await;
     };
-    let is_http2 = tokio::select! {
-        biased;
-        _ = connection.as_mut() => return,
-        _ = has_spoken_http2.changed() => true,
-        () = has_idled => false,
+    let caller = tokio::select! {
+        caller = Caller::hear(caller) => caller,
+        () = has_idled() => return,
+    };
+    let Ok(caller) = caller else { return };
+    let answer = |request: Request<Upload>| {
+        let (service, shift, version) = (service.clone(), shift.clone(), request.version());
+        async move {
+            let mut reply = handle(&service, request, &shift).await;
+            close_if_last(&mut reply, version, &shift);
+            reply
+        }
     };
     // HTTP/2 has a way to close that loses no request.
-    if is_http2 {
-        tokio::select! {
-            biased;
-            _ = http2::in_batches(connection.as_mut()) => return,
-            () = shift.over() => {}
-        }
-    }
-    connection.as_mut().graceful_shutdown();
-    let _callers_own_affair = connection.await;
+    let is_http2 = caller.is_http2;
+    let finish = async { if is_http2 { shift.over().await } else { has_idled().await } };
+    caller.serve(&TERMS, answer, finish).await;
 }
 
 /// Once the shift is over, has an HTTP/1 caller take its next request to a new connection.
@@ -116,15 +86,16 @@ pub(crate) fn close_if_last(reply: &mut Reply, version: Version, shift: &Shift) 
 
 pub(crate) async fn handle(
     service: &Arc<Service>,
-    request: Request<Incoming>,
+    request: Request<Upload>,
     shift: &Shift,
 ) -> Reply {
     let (mut head, body) = request.into_parts();
     let (manner, path) = (service.manner().await, head.uri.path());
     let is_http2 = manner.protocol == Protocol::Grpc || head.version == Version::HTTP_2;
-    let takes_status = head.version == Version::HTTP_2;
+    // A gateway has already rewritten the version.
+    let spoken = head.extensions.remove::<Version>().unwrap_or(head.version);
     let upgrade = headers::wanted_upgrade(&head).filter(|_| !is_http2);
-    let repeatable = upgrade.is_none()
+    let repeatable = !headers::asks_for_websocket(&head.headers)
         && manner.is_repeatable(head.method.as_str(), path)
         && !headers::has_dot_segments(path);
     let counting = manner.counting(head.method.as_str(), path);
@@ -137,7 +108,7 @@ pub(crate) async fn handle(
     let tape = Tape::new(body, repeatable || is_http2, head.extensions.remove());
     head.headers.remove(HEDGE_HEADER);
     let call = Arc::new(Call { head, tape, repeatable, counting, waiting: AtomicU32::new(0) });
-    let (mut chosen, (lease, mut answer)) = match forward(service, &call).await {
+    let (chosen, (lease, mut answer)) = match forward(service, &call).await {
         Ok(answered) => answered,
         Err(failure) => {
             let status = match failure {
@@ -156,35 +127,36 @@ pub(crate) async fn handle(
                 "the replica switched protocols unasked",
             );
         };
-        shift.spawn(tunnel(caller, hyper::upgrade::on(&mut answer), chosen));
+        shift.spawn(switch_over(caller, hyper::upgrade::on(&mut answer), chosen));
         return answer.map(|_| Either::Right(Full::default()));
     }
     headers::strip_hop_by_hop(answer.headers_mut());
     headers::merge_lengths(answer.headers_mut());
-    let is_grpc = takes_status && answer.headers().get(CONTENT_TYPE).is_some_and(is_grpc);
-    let timeout = is_grpc.then(|| call.head.headers.get(GRPC_TIMEOUT).cloned()).flatten();
-    if is_grpc
-        && says_deadline_exceeded(answer.headers())
-        && chosen.is_expired(timeout.as_ref(), false)
-    {
-        (chosen.ending, chosen.has_expired) = (Ending::Cancelled, true);
-    }
-    let owed = if is_grpc && !answer.body().is_end_stream() {
-        Owed::Message { since: call.replicas_clock(), call }
-    } else if answer.headers().contains_key(CONTENT_LENGTH) {
-        Owed::Rest { paused: None }
-    } else {
-        Owed::Nothing
+    // It may have gone on to write a body, which would be read as the next answer.
+    let has_false_length = answer.status() == StatusCode::NO_CONTENT
+        && (answer.headers_mut().remove(CONTENT_LENGTH).is_some_and(|it| it != "0")
+            | answer.headers_mut().remove(TRANSFER_ENCODING).is_some());
+    let lease = Some(lease).filter(|it| !has_false_length || matches!(it, Lease::Two { .. }));
+    let gunzip = match spoken {
+        Version::HTTP_11 => Ok(None),
+        _ => Gunzip::take_from(answer.headers_mut()),
     };
-    answer.map(|body| {
-        Either::Left(Relayed { body, lease: Some(lease), chosen, is_grpc, timeout, owed })
-    })
+    let (head, body) = answer.into_parts();
+    let mut body = Relayed::new(&head.headers, body, lease, chosen, &call, spoken);
+    match gunzip {
+        _ if body.is_end_stream() => {}
+        Ok(gunzip) => body.gunzip = gunzip,
+        Err(why) => {
+            body.fail();
+            return refusal(&call.head, StatusCode::BAD_GATEWAY, why);
+        }
+    }
+    Response::from_parts(head, Either::Left(body))
 }
 
-async fn tunnel(caller: OnUpgrade, replica: OnUpgrade, _open: Chosen) {
+async fn switch_over(caller: OnUpgrade, replica: OnUpgrade, _open: Chosen) {
     if let Ok((caller, replica)) = tokio::try_join!(caller, replica) {
-        let _ends_both =
-            copy_bidirectional(&mut TokioIo::new(caller), &mut TokioIo::new(replica)).await;
+        let _ends_both = tunnel::join(TokioIo::new(caller), TokioIo::new(replica)).await;
     }
 }
 
@@ -195,7 +167,7 @@ pub(crate) fn refusal(head: &Parts, status: StatusCode, why: &str) -> Reply {
     let reply = match content_type.filter(|it| it.as_bytes().starts_with(b"application/grpc")) {
         Some(grpc) => Response::builder()
             .header(CONTENT_TYPE, grpc)
-            .header("grpc-status", if status.is_server_error() { "14" } else { "13" })
+            .header("grpc-status", grpc_status(status))
             .header("grpc-message", utf8_percent_encode(&why, GRPC_ESCAPED).to_string())
             .body(Full::default()),
         None => Response::builder()
@@ -206,23 +178,28 @@ pub(crate) fn refusal(head: &Parts, status: StatusCode, why: &str) -> Reply {
     reply.expect("the message is percent-encoded").map(Either::Right)
 }
 
+/// As gRPC's clients read an HTTP status.
+fn grpc_status(status: StatusCode) -> &'static str {
+    match status.as_u16() {
+        404 => "12",
+        500.. => "14",
+        _ => "13",
+    }
+}
+
 /// gRPC-Web does not count, since its status is in the body.
 pub(crate) fn is_grpc(content_type: &HeaderValue) -> bool {
     let rest = content_type.as_bytes().strip_prefix(b"application/grpc");
     matches!(rest, Some([] | [b'+' | b';', ..]))
 }
 
-fn has_failed_grpc(fields: &HeaderMap) -> bool {
+pub(crate) fn has_failed_grpc(fields: &HeaderMap) -> bool {
     let status = fields.get("grpc-status").and_then(|it| it.to_str().ok()?.parse().ok());
     status.is_some_and(is_grpc_failure)
 }
 
-fn says_deadline_exceeded(fields: &HeaderMap) -> bool {
-    fields.get("grpc-status").is_some_and(|it| it == "4")
-}
-
-struct Call {
-    head: Parts,
+pub(crate) struct Call {
+    pub head: Parts,
     tape: Tape,
     repeatable: bool,
     counting: Counting,
@@ -232,7 +209,7 @@ struct Call {
 
 impl Call {
     /// It stands still while the caller holds its body back.
-    fn replicas_clock(&self) -> Mono {
+    pub fn replicas_clock(&self) -> Mono {
         clock::now() - self.tape.held_back()
     }
 }
@@ -276,20 +253,22 @@ impl Errand for Call {
         }
         let outcome = lease.send(request).await;
         self.waiting.fetch_sub(1, Relaxed);
-        let miss = match outcome {
+        let unanswered = match outcome {
             Ok(answer) => return Ok((lease, answer)),
             Err(_) if self.tape.has_failed() => return Err(Miss::Abandoned),
-            Err(Unanswered::Lost(_))
-                if to.is_expired(self.head.headers.get(GRPC_TIMEOUT), false) =>
-            {
+            Err(unanswered) => unanswered,
+        };
+        to.upstream.discard(lease);
+        let miss = match unanswered {
+            Unanswered::Lost(_) if to.is_expired(self.head.headers.get(GRPC_TIMEOUT), false) => {
                 return Err(Miss::Abandoned);
             }
-            Err(Unanswered::Lost(why)) => return Err(Miss::Sent(why)),
-            Err(Unanswered::Declined { why, .. }) if !self.tape.can_replay() => {
+            Unanswered::Lost(why) => return Err(Miss::Sent(why)),
+            Unanswered::Declined { why, .. } if !self.tape.can_replay() => {
                 return Err(Miss::Sent(why));
             }
-            Err(Unanswered::Closed | Unanswered::Declined { is_routine: true, .. }) => Miss::Spare,
-            Err(Unanswered::Unwritten(why) | Unanswered::Declined { why, .. }) => Miss::Unsent(why),
+            Unanswered::Closed | Unanswered::Declined { is_routine: true, .. } => Miss::Spare,
+            Unanswered::Unwritten(why) | Unanswered::Declined { why, .. } => Miss::Unsent(why),
         };
         permits.add();
         Err(miss)
@@ -297,100 +276,5 @@ impl Errand for Call {
 
     fn is_failure((_, answer): &Self::Answer) -> bool {
         is_http_failure(answer.status().as_u16().into()) || has_failed_grpc(answer.headers())
-    }
-}
-
-/// An answer's body on its way to the caller. Its attempt stays open, and keeps its connection, as
-/// long as this does.
-pub(crate) struct Relayed {
-    body: Download,
-    lease: Option<Lease>,
-    chosen: Chosen,
-    is_grpc: bool,
-    timeout: Option<HeaderValue>,
-    owed: Owed,
-}
-
-/// What a caller surely waits for after an answer's head.
-enum Owed {
-    /// A stream may be quiet for any time.
-    Nothing,
-    /// A gRPC server may send its headers before it works on the call. The first message is the answer.
-    Message { call: Arc<Call>, since: Mono },
-    /// The rest of a body whose length is known.
-    Rest { paused: Option<Mono> },
-}
-
-impl Body for Relayed {
-    type Data = Bytes;
-    type Error = Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Error>>> {
-        let Self { body, chosen, owed, .. } = &mut *self;
-        let polled = Pin::new(body).poll_frame(context);
-        let is_answered = !matches!(owed, Owed::Message { .. });
-        match owed {
-            Owed::Message { call, since } if polled.is_ready() => {
-                chosen.add_wait(call.replicas_clock().since(*since));
-                *owed = Owed::Nothing;
-            }
-            Owed::Rest { paused } => {
-                *paused = polled.is_pending().then(|| paused.unwrap_or_else(clock::now));
-            }
-            _ => {}
-        }
-        let next = ready!(polled);
-        let has_failed = |it: &Result<Frame<_>, _>| {
-            it.as_ref().map_or(true, |frame| frame.trailers_ref().is_some_and(has_failed_grpc))
-        };
-        let may_be_deadline = |it: &Result<Frame<_>, _>| match it {
-            Ok(frame) => frame.trailers_ref().is_some_and(says_deadline_exceeded),
-            Err(error) => http2::reset_reason(error).is_some(),
-        };
-        if next.as_ref().is_some_and(may_be_deadline)
-            && self.chosen.is_expired(self.timeout.as_ref(), is_answered)
-        {
-            self.chosen.has_expired = !is_answered;
-        } else if next.as_ref().is_some_and(has_failed) {
-            self.chosen.ending = Ending::Failed;
-        }
-        Poll::Ready(match next {
-            // A reset would reach the program as INTERNAL, on which gRPC clients do not call again.
-            Some(Err(error)) if self.is_grpc && http2::reset_reason(&error).is_none() => {
-                let why = format!("tailbound: the replica's answer broke off: {error}");
-                let why = utf8_percent_encode(&why, GRPC_ESCAPED).to_string();
-                let mut status = HeaderMap::new();
-                status.insert("grpc-status", HeaderValue::from_static("14"));
-                status.insert("grpc-message", why.try_into().expect("it is percent-encoded"));
-                Some(Ok(Frame::trailers(status)))
-            }
-            next => next,
-        })
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.body.size_hint()
-    }
-}
-
-impl Drop for Relayed {
-    fn drop(&mut self) {
-        match &self.owed {
-            Owed::Message { call, since } => {
-                self.chosen.add_wait(call.replicas_clock().since(*since));
-                self.chosen.is_abandoned = true;
-            }
-            Owed::Rest { paused: Some(at) } => self.chosen.note_leaving(clock::now().since(*at)),
-            _ => {}
-        }
-        // hyper closes a connection whose answer was not read to its end.
-        self.lease.take().into_iter().for_each(|lease| self.chosen.upstream.give_back(lease));
     }
 }

@@ -1,4 +1,4 @@
-//! An HTTP/2 connection to a replica.
+//! An HTTP/2 connection to a replica, and the bodies of any HTTP/2 stream.
 //!
 //! It uses `h2` directly, since hyper's client gives the same error for a stream that the replica
 //! has declined as for one that was open when the replica began to close.
@@ -14,12 +14,12 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use h2::{Reason, RecvStream, SendStream, client::SendRequest};
-use http::{Request, Response};
+use http::{HeaderMap, Request, Response, header::CONTENT_LENGTH};
 use http_body_util::BodyExt;
-use hyper::body::{Body, Frame};
+use hyper::body::{Body, Frame, SizeHint};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -88,7 +88,7 @@ impl Connection {
         self.waiting.clone()
     }
 
-    pub async fn send(&self, request: Request<Playback>) -> Result<Response<Answer>, Unanswered> {
+    pub async fn send(&self, request: Request<Playback>) -> Result<Response<Inflow>, Unanswered> {
         let (head, body) = request.into_parts();
         let is_whole = body.is_end_stream();
         let opened = self.sender.clone().send_request(Request::from_parts(head, ()), is_whole);
@@ -97,7 +97,7 @@ impl Connection {
             _ => Unanswered::Unwritten(error.to_string()),
         })?;
         let upload =
-            (!is_whole).then(|| Box::pin(upload(body, stream, Arc::downgrade(&self.waiting))));
+            (!is_whole).then(|| Box::pin(send(body, stream, Arc::downgrade(&self.waiting))));
         // A body that has all come goes out with its head, and needs no task.
         let upload = upload.and_then(|mut rest| {
             let is_sent = rest.as_mut().now_or_never().is_some();
@@ -105,7 +105,7 @@ impl Connection {
         });
         let answer = answer.await.map_err(|error| self.explain(&error))?;
         self.has_answered.store(true, Relaxed);
-        Ok(answer.map(|stream| Answer { stream, upload }))
+        Ok(answer.map(|stream| Inflow { stream, length: None, upload }))
     }
 
     /// RFC 9113, section 8.7. `h2` fails a stream with a GOAWAY only if it is above the last one that
@@ -144,12 +144,15 @@ pub(crate) fn reset_reason(error: &Error) -> Option<Reason> {
     cause.reason().filter(|_| cause.is_reset())
 }
 
-/// Ends early if the stream is reset, which its answer then reports.
-async fn upload(
-    mut body: Playback,
-    mut stream: SendStream<Bytes>,
+/// Ends early if the stream is reset. It holds on to `waiting` while it waits for the window.
+pub(crate) async fn send<B: Body<Error = Error> + Unpin>(
+    mut body: B,
+    mut stream: SendStream<B::Data>,
     waiting: Weak<()>,
-) -> Option<()> {
+) -> Option<()>
+where
+    B::Data: Default,
+{
     let mut length = 0;
     loop {
         let next = tokio::select! {
@@ -160,14 +163,14 @@ async fn upload(
         let data = match next.map(|frame| frame.map(Frame::into_data)) {
             Some(Ok(Ok(data))) => data,
             Some(Ok(Err(last))) => return stream.send_trailers(last.into_trailers().ok()?).ok(),
-            None => return stream.send_data(Bytes::new(), true).ok(),
+            None => return stream.send_data(B::Data::default(), true).ok(),
             Some(Err(error)) => {
                 stream.send_reset(reset_reason(&error).unwrap_or(Reason::INTERNAL_ERROR));
                 return None;
             }
         };
-        length += data.len();
-        if length > QUEUED_BYTES && !data.is_empty() {
+        length += data.remaining();
+        if length > QUEUED_BYTES && data.has_remaining() {
             stream.reserve_capacity(1);
             while stream.capacity() == 0 {
                 let _counted = waiting.upgrade();
@@ -179,13 +182,24 @@ async fn upload(
     }
 }
 
-/// An answer's body. To drop it before its end cancels the stream.
-pub(crate) struct Answer {
+/// A body that comes over HTTP/2. To drop an answer's before its end cancels the stream.
+pub(crate) struct Inflow {
     stream: RecvStream,
+    /// What a request has declared.
+    length: Option<u64>,
+    /// An answer's request, while that is still being sent.
     upload: Option<AbortOnDropHandle<Option<()>>>,
 }
 
-impl Body for Answer {
+impl Inflow {
+    /// That of a request with these fields.
+    pub fn new(stream: RecvStream, fields: &HeaderMap) -> Self {
+        let length = fields.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+        Self { stream, length, upload: None }
+    }
+}
+
+impl Body for Inflow {
     type Data = Bytes;
     type Error = h2::Error;
 
@@ -204,9 +218,13 @@ impl Body for Answer {
     fn is_end_stream(&self) -> bool {
         self.stream.is_end_stream()
     }
+
+    fn size_hint(&self) -> SizeHint {
+        self.length.map(SizeHint::with_exact).unwrap_or_default()
+    }
 }
 
-impl Drop for Answer {
+impl Drop for Inflow {
     fn drop(&mut self) {
         // A replica may answer first, and read the rest afterwards.
         if self.stream.is_end_stream() {

@@ -12,6 +12,7 @@
 //! one worker replaces another. A gateway puts the [`front`] before the same forwarding.
 
 mod addresses;
+mod coding;
 mod folder;
 mod forward;
 pub mod front;
@@ -19,11 +20,13 @@ mod headers;
 pub mod holder;
 mod http;
 mod http2;
+mod inbound;
 mod lookout;
 mod outbound;
 mod ownership;
 mod peers;
 mod pool;
+mod relayed;
 mod reports;
 mod service;
 mod socket;
@@ -32,6 +35,7 @@ mod tape;
 mod tcp;
 mod threads;
 mod trailers;
+mod tunnel;
 mod unwritten;
 mod upstream;
 mod worker;

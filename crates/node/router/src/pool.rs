@@ -23,7 +23,7 @@ use crate::{
 /// A replica may close an idle connection just as a request is written to it, and then nobody knows
 /// whether the request was read. Common servers wait 2 s or more, so a request that cannot be repeated
 /// takes only a connection that was in use within this time.
-const FRESH: Duration = Duration::from_secs(1);
+pub(crate) const FRESH: Duration = Duration::from_secs(1);
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
 const MAX_IDLE: usize = 256;
 
@@ -33,6 +33,22 @@ pub(crate) struct Sender {
     pub own_port: u16,
     /// Where its connection is driven.
     pub thread: ThreadId,
+    /// How many answers have begun on it.
+    pub answers: u32,
+}
+
+/// What a replica does with a connection after an answer that does not say `Connection: close`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Habit {
+    /// It has given no such answer.
+    #[default]
+    Unseen,
+    /// It is taken at its word.
+    Presumed,
+    /// It has answered twice on one connection.
+    Keeps,
+    /// It has never answered twice, and has closed a connection all the same, as uWSGI does.
+    Closes,
 }
 
 #[derive(Default)]
@@ -41,8 +57,7 @@ pub(crate) struct Pool {
     idle: VecDeque<(Sender, Instant)>,
     waiting: VecDeque<oneshot::Sender<io::Result<Sender>>>,
     dials: usize,
-    /// Whether the replica has ever kept a connection open after an answer.
-    keeps_alive: bool,
+    habit: Habit,
 }
 
 impl Pool {
@@ -52,9 +67,12 @@ impl Pool {
         let here = thread::current().id();
         loop {
             let own = self.idle.iter().rposition(|(sender, _)| sender.thread == here);
-            let (sender, _) = self.idle.remove(own.or(self.idle.len().checked_sub(1))?)?;
+            let (sender, since) = self.idle.remove(own.or(self.idle.len().checked_sub(1))?)?;
             if sender.requests.is_ready() {
                 return Some(sender);
+            }
+            if since.elapsed() < FRESH {
+                self.handle_break(&sender);
             }
         }
     }
@@ -72,7 +90,9 @@ impl Pool {
     pub fn handle_dial(&mut self, outcome: Option<io::Result<Sender>>) -> bool {
         match outcome {
             // A server that takes one connection at a time, for one request, would wait on a spare one.
-            Some(Ok(sender)) => self.offer(sender, self.keeps_alive),
+            Some(Ok(sender)) => {
+                self.offer(sender, matches!(self.habit, Habit::Presumed | Habit::Keeps))
+            }
             Some(Err(error)) => {
                 for waiter in self.waiting.drain(..) {
                     let _has_left = waiter.send(Err(io::Error::other(error.to_string())));
@@ -86,10 +106,31 @@ impl Pool {
         must_dial
     }
 
-    /// Takes back a connection that is ready for another request.
-    pub fn give_back(&mut self, sender: Sender) {
-        self.keeps_alive = true;
+    /// Takes back a connection that is ready for another request, unless the replica may be closing it.
+    pub fn give_back(&mut self, sender: Sender) -> Option<Sender> {
+        self.habit = match self.habit {
+            _ if sender.answers > 1 => Habit::Keeps,
+            Habit::Closes => return Some(sender),
+            Habit::Unseen => Habit::Presumed,
+            known => known,
+        };
         self.offer(sender, true);
+        None
+    }
+
+    /// A connection has closed unannounced.
+    pub fn handle_break(&mut self, sender: &Sender) {
+        if self.habit == Habit::Presumed && sender.answers == 1 {
+            self.habit = Habit::Closes;
+            self.close_idle();
+        }
+    }
+
+    /// A connection that [`Self::give_back`] refused has stayed open for [`FRESH`].
+    pub fn handle_survivor(&mut self) {
+        if self.habit == Habit::Closes {
+            self.habit = Habit::Presumed;
+        }
     }
 
     pub fn sweep(&mut self) {

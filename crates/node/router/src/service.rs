@@ -218,8 +218,14 @@ impl Chosen {
 impl Drop for Chosen {
     fn drop(&mut self) {
         let (now, &mut Self { ticket, ending, counting, .. }) = (clock::now(), &mut *self);
-        let outcome = if self.has_expired { Ending::Failed } else { ending };
-        self.service.balancer.lock().handle_end(now, ticket, outcome);
+        let mut balancer = self.service.balancer.lock();
+        // The answer's head has told the balancer of a quick success.
+        let has_hung = self.is_abandoned
+            && counting != Counting::Excluded
+            && self.answered_in >= Some(balancer.patience());
+        let outcome = if self.has_expired || has_hung { Ending::Failed } else { ending };
+        balancer.handle_end(now, ticket, outcome);
+        drop(balancer);
         let wait = |took| Wait { counting, took, round_trip: self.upstream.round_trip() };
         let (mut meter, failed) = (self.service.meter.lock(), ending == Ending::Failed);
         let is_abandoned = (self.is_abandoned || self.has_expired) && !failed;

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, Cursor, IoSlice, Write},
-    os::fd::RawFd,
+    os::fd::{AsRawFd, RawFd},
     pin::Pin,
     task::{Context, Poll, ready},
     time::Duration,
@@ -13,11 +13,17 @@ pub(crate) use tailbound_transport::tcp_info;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf, copy, sink},
     net::TcpStream,
-    time::timeout,
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
 };
 
 /// How long a peer may go on sending after it has had everything.
 const LINGER_LIMIT: Duration = Duration::from_secs(5);
+/// How many connections may linger at a time. Each keeps a descriptor that no place accounts for.
+static LINGERING: Semaphore = Semaphore::const_new(512);
+/// A reset waits for a peer that has taken more within this time, which outlasts a lost packet.
+const LAST_BYTES_PAUSE: Duration = Duration::from_millis(300);
+const LAST_BYTES_POLL: Duration = Duration::from_millis(5);
 
 /// A stream that ends in a reset unless it was shut down, even if this process is killed. So its peer
 /// cannot take a broken stream for a whole one.
@@ -42,15 +48,42 @@ impl Brittle {
 
 /// A close with bytes unread is a reset too, which could cost the peer an answer that came before it
 /// had sent everything. So the rest is read first (RFC 9112, section 9.6).
+/// A reset drops what the kernel has yet to deliver, so it waits for a peer that is taking that.
 impl Drop for Brittle {
     fn drop(&mut self) {
-        if self.is_shut_down
-            && !self.has_peer_ended
+        let is_shut_down = self.is_shut_down;
+        let must_linger =
+            if is_shut_down { !self.has_peer_ended } else { owes_bytes(self.stream.as_raw_fd()) };
+        if must_linger
+            && let Ok(turn) = LINGERING.try_acquire()
             && let Ok(socket) = SockRef::from(&self.stream).try_clone()
         {
-            tokio::spawn(timeout(LINGER_LIMIT, async {
-                copy(&mut TcpStream::from_std(socket.into())?, &mut sink()).await
+            tokio::spawn(timeout(LINGER_LIMIT, async move {
+                let _held = turn;
+                if is_shut_down {
+                    copy(&mut TcpStream::from_std(socket.into())?, &mut sink()).await?;
+                } else {
+                    deliver(socket.as_raw_fd()).await;
+                }
+                io::Result::Ok(())
             }));
+        }
+    }
+}
+
+/// Whether the kernel holds bytes that the peer may yet take.
+pub(crate) fn owes_bytes(socket: RawFd) -> bool {
+    const CLOSED: u8 = 7;
+    let info = tcp_info(socket);
+    info.tcpi_state != CLOSED && (info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0)
+}
+
+async fn deliver(socket: RawFd) {
+    let (mut taken, mut since) = (tcp_info(socket).tcpi_bytes_acked, Instant::now());
+    while owes_bytes(socket) && since.elapsed() < LAST_BYTES_PAUSE {
+        sleep(LAST_BYTES_POLL).await;
+        if std::mem::replace(&mut taken, tcp_info(socket).tcpi_bytes_acked) < taken {
+            since = Instant::now();
         }
     }
 }

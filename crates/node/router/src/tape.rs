@@ -9,10 +9,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 
-use crate::front::Exchange;
+use crate::{front::Exchange, inbound::Upload};
 
 /// The largest body that is kept for another attempt.
 pub(crate) const REPLAY_BYTES: usize = 64 << 10;
@@ -22,7 +22,7 @@ const FRAME_BYTES: usize = 64;
 pub(crate) type Error = Box<dyn std::error::Error + Send + Sync>;
 
 struct Reel {
-    source: Incoming,
+    source: Upload,
     /// Told when the caller keeps a gateway waiting.
     exchange: Option<Arc<Exchange>>,
     size: SizeHint,
@@ -44,7 +44,7 @@ struct Reel {
 pub(crate) struct Tape(Option<Arc<Mutex<Reel>>>);
 
 impl Tape {
-    pub fn new(source: Incoming, may_replay: bool, exchange: Option<Arc<Exchange>>) -> Self {
+    pub fn new(source: Upload, may_replay: bool, exchange: Option<Arc<Exchange>>) -> Self {
         let size = source.size_hint();
         let fits = may_replay && size.lower() <= REPLAY_BYTES as u64;
         Self((!source.is_end_stream()).then(|| {
@@ -155,7 +155,7 @@ impl Body for Playback {
                 (reel.frames, reel.sole_player) = (VecDeque::new(), Some(*player));
             }
         }
-        Poll::Ready(next.map(|frame| frame.map_err(Error::from)))
+        Poll::Ready(next)
     }
 
     fn is_end_stream(&self) -> bool {

@@ -3,12 +3,13 @@
 use std::{io, sync::Arc, time::Duration};
 
 use tailbound_routing::Counting;
-use tokio::{io::copy_bidirectional, net::TcpStream};
+use tokio::net::TcpStream;
 
 use crate::{
     forward::{Errand, Miss, Permits, forward},
     service::{Chosen, Service},
     socket::Brittle,
+    tunnel,
 };
 
 struct Dial;
@@ -50,7 +51,7 @@ impl Errand for Dial {
 pub(crate) async fn serve(service: Arc<Service>, mut caller: Brittle) {
     let Ok((_open, replica)) = forward(&service, &Arc::new(Dial)).await else { return };
     let mut replica = Brittle::new(replica);
-    if copy_bidirectional(&mut caller, &mut replica).await.is_err() {
+    if tunnel::join(&mut caller, &mut replica).await.is_err() {
         caller.reset_at_close();
         replica.reset_at_close();
     }

@@ -22,7 +22,7 @@ use tailbound_wire::Endpoint;
 use tokio::{
     net::TcpStream,
     sync::{Notify, Semaphore},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -31,7 +31,7 @@ use crate::{
     http2,
     outbound::Outbound,
     ownership,
-    pool::{Pool, Sender},
+    pool::{FRESH, Pool, Sender},
     socket::round_trip,
     tape::Playback,
     trailers::{Trailed, Trailers},
@@ -65,7 +65,7 @@ pub(crate) enum Unanswered {
 }
 
 /// An answer's body.
-pub(crate) type Download = Either<Incoming, http2::Answer>;
+pub(crate) type Download = Either<Incoming, http2::Inflow>;
 
 /// A connection, for the length of one request.
 pub(crate) enum Lease {
@@ -94,7 +94,10 @@ impl Lease {
             Self::One(sender) => {
                 let request = request.map(|body| Trailed::new(body, Some(sender.trailers.clone())));
                 match sender.requests.try_send_request(request).await {
-                    Ok(answer) => Ok(answer.map(Either::Left)),
+                    Ok(answer) => {
+                        sender.answers = sender.answers.saturating_add(1);
+                        Ok(answer.map(Either::Left))
+                    }
                     Err(error) if error.message().is_some() => Err(Unanswered::Closed),
                     Err(error) => Err(Unanswered::Lost(format!(
                         "{:#}",
@@ -243,7 +246,7 @@ impl Upstream {
         let (requests, connection) =
             builder.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
         tokio::spawn(connection.with_upgrades());
-        Ok(Sender { requests, trailers, own_port, thread: std::thread::current().id() })
+        Ok(Sender { requests, trailers, own_port, thread: std::thread::current().id(), answers: 0 })
     }
 
     /// A request whose body could use up the window of a whole connection gets one to itself.
@@ -279,9 +282,26 @@ impl Upstream {
         }
     }
 
-    fn reuse(&self, sender: Sender) {
-        self.pool.lock().give_back(sender);
+    /// The connection has brought no answer.
+    pub fn discard(&self, lease: Lease) {
+        if let Lease::One(sender) = lease {
+            self.pool.lock().handle_break(&sender);
+        }
+    }
+
+    fn reuse(self: &Arc<Self>, sender: Sender) {
+        let doubted = self.pool.lock().give_back(sender);
         self.answered.notify_waiters();
+        // Whoever closes first has its port tied up for a minute, so that is left to the replica.
+        if let Some(sender) = doubted {
+            let this = self.clone();
+            tokio::spawn(async move {
+                sleep(FRESH).await;
+                if sender.requests.is_ready() {
+                    this.pool.lock().handle_survivor();
+                }
+            });
+        }
     }
 
     pub fn sweep(&self) {

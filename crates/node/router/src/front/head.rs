@@ -100,8 +100,15 @@ pub(super) struct Client {
 impl Client {
     /// Whether the request left its first sender over TLS.
     pub fn is_secure(&self, headers: &HeaderMap) -> bool {
-        match words(headers, PROTO).last().filter(|_| self.is_trusted) {
-            Some(scheme) => scheme.eq_ignore_ascii_case("https"),
+        let forwarded = || {
+            let mut pairs = words(headers, FORWARDED).last()?.split(';');
+            let (_, scheme) = pairs.find_map(|pair| {
+                pair.split_once('=').filter(|(name, _)| name.trim().eq_ignore_ascii_case("proto"))
+            })?;
+            Some(scheme.trim().trim_matches('"'))
+        };
+        match self.is_trusted.then(|| words(headers, PROTO).last().or_else(forwarded)).flatten() {
+            Some(scheme) => ["https", "wss"].iter().any(|it| scheme.eq_ignore_ascii_case(it)),
             None => self.server_name.is_some(),
         }
     }
@@ -126,7 +133,7 @@ impl Client {
             text(&format!("for={open}{address}{close};host=\"{host}\";proto={scheme}")),
         );
         headers.append(FOR, text(&address));
-        headers.insert(FOR_HOST, text(host.as_str()));
+        headers.entry(FOR_HOST).or_insert_with(|| text(host.as_str()));
         headers.insert(PROTO, HeaderValue::from_static(scheme));
         join(headers, FORWARDED, ", ");
         join(headers, FOR, ", ");
@@ -143,7 +150,7 @@ fn join(headers: &mut HeaderMap, name: HeaderName, separator: &str) {
 
 /// Makes an HTTP/2 request one for an HTTP/1.1 server (RFC 9113, section 8.2.3).
 pub(super) fn downgrade(head: &mut Parts, has_body: bool) {
-    head.version = Version::HTTP_11;
+    head.extensions.insert(std::mem::replace(&mut head.version, Version::HTTP_11));
     join(&mut head.headers, COOKIE, "; ");
     if has_body && !head.headers.contains_key(CONTENT_LENGTH) {
         head.headers.insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));

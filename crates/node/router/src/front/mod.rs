@@ -6,7 +6,6 @@ mod request;
 mod routes;
 
 use std::{
-    convert::Infallible,
     io,
     net::SocketAddr,
     os::fd::{AsRawFd, RawFd},
@@ -20,11 +19,6 @@ use std::{
 
 use arc_swap::ArcSwap;
 use futures::FutureExt;
-use hyper::service::service_fn;
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto,
-};
 pub use ipnet::IpNet;
 use rustls::{
     ServerConfig,
@@ -42,7 +36,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
-use tokio_util::io::InspectReader;
+use tokio_util::{io::InspectReader, sync::CancellationToken};
 
 pub(crate) use self::patience::Exchange;
 pub use self::routes::Routes;
@@ -51,17 +45,16 @@ use self::{
     patience::{GREETING_LIMIT, LOOK_INTERVAL, Verdict, Visit},
 };
 use crate::{
-    Folder, reports,
+    Folder,
+    inbound::{Caller, Terms},
+    reports,
     socket::Brittle,
     table::Table,
-    trailers::{Trailed, Trailers},
-    upstream::{MAX_HEADERS, STREAM_WINDOW},
     worker::{BACKLOG, Shift, next_caller},
 };
 
-const MAX_STREAMS: u32 = 250;
-/// What the uploads of one HTTP/2 connection may have waiting together.
-const CONNECTION_WINDOW: u32 = 4 * STREAM_WINDOW;
+const TERMS: Terms =
+    Terms { buffer_bytes: MAX_HEAD_BYTES, streams: 1000, cancelled: 1000, adds_date: true };
 /// How long a stopping gateway waits for its open requests.
 const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 /// A close could cross a request, so for this long it says `Connection: close` in its answers instead.
@@ -224,35 +217,26 @@ impl Front {
         client: Client,
         place: Arc<Connection>,
     ) {
-        let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().max_buf_size(MAX_HEAD_BYTES).max_headers(MAX_HEADERS);
-        (builder.http2().max_concurrent_streams(MAX_STREAMS))
-            .max_pending_accept_reset_streams(MAX_STREAMS as usize)
-            .max_header_list_size(MAX_HEAD_BYTES as u32)
-            .max_send_buf_size(MAX_HEAD_BYTES)
-            .initial_stream_window_size(STREAM_WINDOW)
-            .initial_connection_window_size(CONNECTION_WINDOW);
         let (visit, client) = (Visit::new(place, socket), Arc::new(client));
         let reader = visit.clone();
         let stream = InspectReader::new(stream, move |bytes: &[u8]| reader.note_read(bytes));
-        let (trailers, stream) = Trailers::on(stream);
-        let handler = service_fn(|request| {
+        let answer = |request| {
             let begun = visit.begin(self.requests.clone().try_acquire_owned().ok());
             let (front, client) = (self.clone(), client.clone());
-            let trailers = trailers.for_answer_to(&request);
-            async move {
-                let reply = front.answer(&client, request, begun).await;
-                Ok::<_, Infallible>(reply.map(|body| Trailed::new(body, trailers)))
-            }
+            async move { front.answer(&client, request, begun).await }
+        };
+        let (finish, mut is_closing) = (CancellationToken::new(), false);
+        let mut connection = pin!(async {
+            let heard = finish.run_until_cancelled(Caller::hear(stream)).await;
+            let Some(Ok(caller)) = heard else { return };
+            visit.set_http2(caller.is_http2);
+            caller.serve(&TERMS, answer, finish.cancelled()).await;
         });
-        let mut connection =
-            pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), handler));
-        let mut is_closing = false;
         let mut last_call = pin!(self.shift.over().then(|()| sleep(LAST_CALL)));
         loop {
             let verdict = tokio::select! {
                 biased;
-                _ = connection.as_mut() => return visit.leave_to_tunnel(),
+                () = connection.as_mut() => return visit.leave_to_tunnel(),
                 () = sleep(LOOK_INTERVAL) => visit.look(),
                 () = visit.place.evicted() => visit.make_way(),
                 () = &mut last_call, if !is_closing => Verdict::Finish,
@@ -261,7 +245,7 @@ impl Front {
                 Verdict::Stay => {}
                 Verdict::Idle | Verdict::Finish if !is_closing => {
                     is_closing = true;
-                    connection.as_mut().graceful_shutdown();
+                    finish.cancel();
                 }
                 Verdict::Finish => {}
                 Verdict::Idle | Verdict::Close => return,

@@ -15,7 +15,7 @@ use tailbound_transport::crowd::{Busy, Connection};
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
 use super::head::MAX_HEAD_BYTES;
-use crate::socket::tcp_info;
+use crate::socket::{owes_bytes, tcp_info};
 
 /// For the TLS handshake, and again for the head of the first request.
 pub(super) const GREETING_LIMIT: Duration = Duration::from_secs(10);
@@ -46,6 +46,7 @@ struct State {
     /// What was read while no request was open.
     head: Vec<u8>,
     is_tunnel: bool,
+    is_http2: bool,
     /// The bytes that the client had taken when it last read a part.
     taken: u64,
     /// Whether an answer has been handed over whole. Its end may wait in our buffers for long after.
@@ -64,9 +65,10 @@ pub(super) enum Verdict {
 
 impl Visit {
     pub fn new(place: Arc<Connection>, socket: RawFd) -> Arc<Self> {
-        let (open, busy, head, is_tunnel, taken, has_answered) = Default::default();
+        let (open, busy, head, is_tunnel, is_http2, taken, has_answered) = Default::default();
         let due = Instant::now() + GREETING_LIMIT;
-        let state = Mutex::new(State { open, busy, due, head, is_tunnel, taken, has_answered });
+        let state =
+            Mutex::new(State { open, busy, due, head, is_tunnel, is_http2, taken, has_answered });
         Arc::new(Self { place, socket, state, unwritten: Arc::default() })
     }
 
@@ -109,7 +111,13 @@ impl Visit {
         }
         let (Some(least), Some(most)) = (waits.iter().min(), waits.iter().max()) else {
             let is_idle = state.open.is_empty() && state.due <= Instant::now();
-            return if is_idle { Verdict::Idle } else { Verdict::Stay };
+            // HTTP/1 has no way to finish a request whose head has not come.
+            let is_midway = !state.head.is_empty() && !state.is_http2;
+            return match (is_idle, is_midway) {
+                (false, _) => Verdict::Stay,
+                (true, false) => Verdict::Idle,
+                (true, true) => Verdict::Close,
+            };
         };
         match (*least >= STALL_LIMIT, *most >= STALL_LIMIT) {
             (true, _) => Verdict::Close,
@@ -120,10 +128,7 @@ impl Visit {
 
     /// Whether a reset would now cost the client bytes, which wait in the kernel or in hyper.
     fn holds_bytes(&self) -> bool {
-        let info = tcp_info(self.socket);
-        info.tcpi_unacked > 0
-            || info.tcpi_notsent_bytes > 0
-            || Arc::strong_count(&self.unwritten) > 1
+        owes_bytes(self.socket) || Arc::strong_count(&self.unwritten) > 1
     }
 
     /// Asks the kernel, which may hold megabytes, and wakes a writer only once much of that has left.
@@ -143,9 +148,17 @@ impl Visit {
     /// and only the copy shows that a request had both.
     pub fn note_read(&self, bytes: &[u8]) {
         let mut state = self.state.lock();
-        if state.open.is_empty() && !state.is_tunnel && state.head.len() < MAX_HEAD_BYTES {
+        if state.open.is_empty()
+            && !state.is_tunnel
+            && !state.is_http2
+            && state.head.len() < MAX_HEAD_BYTES
+        {
             state.head.extend_from_slice(bytes);
         }
+    }
+
+    pub fn set_http2(&self, is_http2: bool) {
+        self.state.lock().is_http2 = is_http2;
     }
 
     /// HTTP has ended. If the connection lives on it is a tunnel, which never makes way.
@@ -206,9 +219,10 @@ impl Wait {
 }
 
 /// Part of an answer. In HTTP/2 it may wait for the client's window long after its body has ended.
+#[derive(Default)]
 pub(super) struct Unwritten {
     bytes: Bytes,
-    _counted: Arc<()>,
+    _counted: Option<Arc<()>>,
 }
 
 impl Buf for Unwritten {
@@ -243,7 +257,8 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Watched<B> {
     ) -> Poll<Option<Result<Frame<Unwritten>, B::Error>>> {
         let polled = Pin::new(&mut self.body).poll_frame(context);
         self.exchange.download.set_waiting(self.is_timed && polled.is_ready());
-        let count = |bytes| Unwritten { bytes, _counted: self.exchange.visit.unwritten.clone() };
+        let count =
+            |bytes| Unwritten { bytes, _counted: Some(self.exchange.visit.unwritten.clone()) };
         polled.map_ok(|frame| frame.map_data(count))
     }
 

@@ -9,7 +9,7 @@ use http::{
     request::Parts,
     uri::Authority,
 };
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use tokio::time::timeout;
 
 use super::{
@@ -20,6 +20,7 @@ use super::{
 use crate::{
     forward::CONNECT_LIMIT,
     http::{Reply, close_if_last, handle, is_grpc, refusal},
+    inbound::Upload,
     service::Service,
     tape::Error,
 };
@@ -31,7 +32,7 @@ impl Front {
     pub(super) async fn answer(
         &self,
         client: &Client,
-        request: Request<Incoming>,
+        request: Request<Upload>,
         (exchange, as_sent): (Arc<Exchange>, Vec<u8>),
     ) -> Response<impl Body<Data = Unwritten, Error = Error> + use<>> {
         let (mut head, body) = request.into_parts();
@@ -59,7 +60,7 @@ impl Front {
         &self,
         client: &Client,
         host: &Authority,
-        (mut head, body): (Parts, Incoming),
+        (mut head, body): (Parts, Upload),
         exchange: &Arc<Exchange>,
     ) -> Reply {
         let found = match exchange.room {

@@ -154,6 +154,34 @@ async fn only_a_trusted_proxy_can_say_who_the_client_is() {
 }
 
 #[tokio::test]
+async fn a_trusted_proxy_may_say_in_any_common_way_how_the_client_came() {
+    let rig = gateway(100, &["127.0.0.0/8"]).await;
+    for (claim, status) in [
+        ("X-Forwarded-Proto: wss", " 200 "),
+        ("Forwarded: for=6.6.6.6;Proto=\"https\"", " 200 "),
+        ("X-Forwarded-Proto: ws", " 308 "),
+        ("Forwarded: proto=https, for=6.6.6.6;proto=http", " 308 "),
+    ] {
+        let seen = ask(&rig, "GET /", &format!("Host: bank\n{claim}")).await;
+        assert!(seen.contains(status), "{claim}: {seen}");
+    }
+    let seen = ask(&rig, "GET /", "Host: shop\nX-Forwarded-Host: outer").await;
+    assert!(seen.contains(r#""x-forwarded-host": "outer""#), "{seen}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn half_a_head_is_cut_off_at_the_limit() {
+    let rig = gateway(100, &[]).await;
+    // While this runs, the clock moves only when it is told to.
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || ended.recv());
+    let mut head = begin(&rig, "GET / HTTP/1.1\nHost: sh").await;
+    answered(&rig, "/", "").await;
+    tokio::time::advance(Duration::from_secs(10)).await;
+    head.read_u8().await.unwrap_err();
+}
+
+#[tokio::test]
 async fn an_http2_request_reaches_the_replica_as_http1_with_its_cookies_and_body() {
     let rig = gateway(100, &[]).await;
     let (caller, (sender, body)) = (rig.caller(true), channel());

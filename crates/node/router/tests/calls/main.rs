@@ -2,6 +2,7 @@
 
 mod damage;
 mod declined;
+mod direct;
 mod failures;
 mod front;
 mod passing;

@@ -232,6 +232,61 @@ async fn an_answer_that_stops_short_of_its_length_has_failed_and_a_quiet_stream_
     assert_eq!(counts_after_head(("content-length", "9"), silence, text("")).await, [1; 3]);
     let stream = ("content-type", "text/event-stream");
     assert_eq!(counts_after_head(stream, silence, text("")).await[..2], [1, 0]);
+    let chunked = ("content-type", "application/json");
+    assert_eq!(counts_after_head(chunked, silence, text("")).await, [1; 3]);
+}
+
+#[tokio::test]
+async fn a_grpc_answer_that_hangs_within_a_message_has_failed_and_between_messages_has_not() {
+    let whole = [0, 0, 0, 0, 2, 7, 7, 0, 0, 0, 0, 0];
+    let hang_after = async |bytes: usize| {
+        let mut rig = rig(Protocol::Grpc);
+        rig.replica(move |_| async move {
+            let (sender, body) = channel();
+            sender.send(Frame::data(whole[..bytes].to_vec().into())).await.ok()?;
+            tokio::spawn(async move { sender.closed().await });
+            Response::builder().header("content-type", "application/grpc").body(body).ok()
+        })
+        .await;
+        let (caller, mut host) = (rig.caller(true), Host::start(&rig));
+        let mut answer = caller.send(caller.to("POST", "/"), text("")).await;
+        answer.frame().await.unwrap().unwrap();
+        host.counts_after(2).await;
+        drop(answer);
+        while host.counts_after(0).await == [0; 3] {}
+        host.requests.errors()
+    };
+    assert_eq!(futures::future::join_all([3, 6, 7, 9, 12].map(hang_after)).await, [1, 1, 0, 1, 0]);
+}
+
+#[tokio::test]
+async fn a_replica_that_sends_headers_and_then_hangs_until_its_callers_leave_is_avoided() {
+    let mut rig = rig(Protocol::Grpc);
+    for hangs in [true, false] {
+        rig.replica(move |_| async move {
+            let (sender, body) = channel();
+            if hangs {
+                tokio::spawn(async move { sender.closed().await });
+            } else {
+                // Were its quick headers an answer, the bad one would be the faster.
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            let head = Response::builder().header("content-type", "application/grpc");
+            head.header("hangs", hangs.to_string()).body(body).ok()
+        })
+        .await;
+    }
+    let (caller, mut hung) = (rig.caller(true), 0);
+    for _ in 0..200 {
+        let answer = caller.send(caller.to("POST", "/"), text("")).await;
+        if answer.headers()["hangs"] == "true" {
+            hung += 1;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        } else {
+            answer.collect().await.unwrap();
+        }
+    }
+    assert!(hung < 50, "{hung} of 200");
 }
 
 #[tokio::test]
