@@ -58,6 +58,6 @@ longest wait to start a thread in each run of 60 s:
 Once each task had a mount namespace, `host-busy` failed in two runs of two: a version that kept exiting was called rolled out 15 times. Exiting replicas sat for up to 6.1 s in
 `synchronize_rcu_expedited`, under `put_mnt_ns`. That call is serialised over the whole machine, and a starved best-effort task was inside it on its own way out.
 
-The keeper now holds each best-effort task's namespace by a descriptor, and closes it on a thread once the task's group is empty. Closing it in the keeper's loop would
+The keeper then held each best-effort task's namespace by a descriptor, and closed it on a thread once the task's group was empty. [The reaper does that now](replacing-keepers.md). Closing it in the keeper's loop would
 stall launches while the task's shared memory is freed. The agent cannot hold it, since a short task ends before the agent hears of it. A replica that has begun to exit also counts as ended.
 A container's runtime makes a second namespace inside the task, which this does not cover.

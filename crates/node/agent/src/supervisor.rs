@@ -26,7 +26,7 @@ use crate::{
     disk::Culprit,
     disk_watch::DiskWatch,
     folder::Folder,
-    keeper::{self, Client, Launch, Request, Run, RunState, Update},
+    keeper::{self, Client, Launch, Request, Run, RunState, Succession, Update},
     latest::Latest,
     launch,
     load_test::LoadTester,
@@ -59,6 +59,8 @@ pub struct Parts {
 
 struct Supervisor {
     parts: Parts,
+    /// Dropped first, so that the end of the connection starts no keeper.
+    succession: Succession,
     keeper: Client,
     chores: u64,
     /// The last assignment that the guard was told of.
@@ -123,11 +125,22 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
     for (task, memo) in parts.residents.memos() {
         parts.lifecycle.adopt(task, memo.clone());
     }
-    let (keeper, runs) = Client::connect(&parts.folder).await?;
+    let mut succession = Succession::start(parts.folder.clone())?;
+    let (keeper, runs) = succession.next().await?;
     let (chores, applied, probes, steps, pulling) = Default::default();
     let (disk, cache) = (DiskWatch::new(parts.folder.clone()), Cache::open(&parts.folder));
-    let mut this =
-        Supervisor { parts, keeper, chores, applied, probes, steps, pulling, disk, cache };
+    let mut this = Supervisor {
+        parts,
+        succession,
+        keeper,
+        chores,
+        applied,
+        probes,
+        steps,
+        pulling,
+        disk,
+        cache,
+    };
     this.handle_update(runs);
     this.report_cpu_times();
     this.parts.guard.adopted_all();
@@ -229,23 +242,11 @@ impl Supervisor {
     }
 
     async fn replace_keeper(&mut self) -> anyhow::Result<()> {
-        tracing::warn!("lost the keeper; starting another");
-        loop {
-            match Client::connect(&self.parts.folder).await {
-                Ok((keeper, runs)) => {
-                    self.keeper = keeper;
-                    self.parts.metrics.keeper_restarts.inc();
-                    self.handle_update(runs);
-                    return Ok(());
-                }
-                // Only an agent's start makes the folder anew.
-                Err(error) if matches!(self.parts.folder.setup().try_exists(), Ok(false)) => {
-                    return Err(error.context("the task folder was emptied"));
-                }
-                Err(error) => tracing::error!("{error:#}"),
-            }
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
+        let (keeper, runs) = self.succession.next().await?;
+        self.keeper = keeper;
+        self.parts.metrics.keeper_restarts.inc();
+        self.handle_update(runs);
+        Ok(())
     }
 
     fn handle_update(&mut self, update: Update) {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use rustix::process::{Pid, Signal, kill_process};
-use tailbound_client::api::EventQuery;
+use tailbound_client::api::{EventQuery, Task};
 use tailbound_devcluster::Cluster;
 use tailbound_model::{Secret, TaskState};
 
@@ -58,7 +58,7 @@ async fn a_task_has_a_name_and_shared_memory_of_its_own() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_keeper_frees_a_batch_tasks_mounts_in_its_place() {
+async fn reapers_free_a_batch_tasks_mounts_in_place_of_the_task_and_its_keepers() {
     let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
     if !has(&cluster, "shared memory").await {
         return;
@@ -68,14 +68,59 @@ async fn the_keeper_frees_a_batch_tasks_mounts_in_its_place() {
     scratch.submit(&cluster, "batch", script, "tasks = 1").await;
     let task = task_in(&cluster, "batch", TaskState::Running).await;
     let mounts = fs::read_link(format!("/proc/{}/ns/mnt", task.pid.unwrap())).unwrap();
-    let files = format!("/proc/{}/fd", keeper_of(&task));
-    let is_held = || {
-        let mut open = fs::read_dir(&files).unwrap().flatten();
+    let holds = |pid: u32| {
+        let mut open = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
         open.any(|file| fs::read_link(file.path()).is_ok_and(|target| target == mounts))
     };
-    assert!(is_held());
+    let (mut keeper, mut reapers) = (keeper_of(&task), Vec::new());
+    for is_adopted in [false, true] {
+        if is_adopted {
+            kill(keeper).await;
+            keeper = successor_of(&task, keeper).await;
+        }
+        let reaper = status(keeper, "PPid").unwrap().parse().unwrap();
+        let is_handed_over = async || (holds(reaper) && !holds(keeper)).then_some(());
+        eventually("only the reaper to hold them", is_handed_over).await;
+        reapers.push(reaper);
+    }
+    assert!(reapers.iter().copied().all(holds));
     scratch.touch("go");
-    eventually("the keeper to let go", async || (!is_held()).then_some(())).await;
+    eventually("both to let go", async || (!reapers.iter().copied().any(holds)).then_some(()))
+        .await;
+}
+
+/// The keeper that has followed `dead`.
+async fn successor_of(task: &Task, dead: u32) -> u32 {
+    let work = work_folder(task);
+    let host = work.ancestors().find(|it| it.join("private/keeper.lock").exists()).unwrap();
+    let line = format!("tailbound\0agent-keeper\0{}\0", host.display());
+    eventually("another keeper", async || {
+        let all = fs::read_dir("/proc").unwrap().flatten();
+        let mut all = all.filter_map(|it| it.file_name().to_str()?.parse().ok());
+        let says = |pid| fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        all.find(|pid| *pid != dead && says(*pid) == line.as_bytes())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keeper_is_replaced_while_the_agents_main_loop_stands_still() {
+    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
+    scratch.submit(&cluster, "service", "exec sleep 600", "class = 'reserved'").await;
+    let task = task_in(&cluster, "service", TaskState::Running).await;
+    let (keeper, main_thread) = (keeper_of(&task), cluster.node("host-1").pid);
+    // SAFETY: these requests take no address.
+    let trace = |request| assert_eq!(unsafe { libc::ptrace(request, main_thread, 0, 0) }, 0);
+    trace(libc::PTRACE_SEIZE);
+    trace(libc::PTRACE_INTERRUPT);
+    let is_stopped = async || status(main_thread, "State")?.starts_with('t').then_some(());
+    eventually("the loop to stop", is_stopped).await;
+    kill(keeper).await;
+    successor_of(&task, keeper).await;
+    trace(libc::PTRACE_DETACH);
+    scratch.submit(&cluster, "next", "echo ran", "tasks = 1").await;
+    logs_with(&cluster, "next", "ran").await;
+    assert_eq!(task_in(&cluster, "service", TaskState::Running).await.pid, task.pid);
 }
 
 #[tokio::test(flavor = "multi_thread")]

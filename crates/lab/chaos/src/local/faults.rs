@@ -1,6 +1,6 @@
 //! How each fault is made. Each is undone before it returns.
 
-use std::{fs, ops::Range, slice};
+use std::{fs, ops::Range, path::PathBuf, slice};
 
 use anyhow::{Context, Result, ensure};
 use rand::RngExt;
@@ -183,7 +183,27 @@ fn keeper(host: &str) -> Result<Pid> {
     };
     let alike = Network::processes(host)?.into_iter().filter(is_keeper);
     let oldest = alike.filter_map(|pid| started(&pid)).min_by_key(|(ticks, _)| *ticks);
-    Ok(oldest.with_context(|| format!("{host} has no keeper"))?.1)
+    Ok(oldest.with_context(|| format!("{host} has no keeper\n{}", kernel_stacks(host)))?.1)
+}
+
+/// Where the host's threads are, and every other that is stuck or dying, since those have left their namespaces.
+fn kernel_stacks(host: &str) -> String {
+    let own = Network::processes(host).unwrap_or_default();
+    let list = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
+    let mut report = String::new();
+    for process in list("/proc".into()) {
+        let is_own = own.iter().any(|pid| process.file_name() == *pid.to_string());
+        for thread in list(process.path().join("task")) {
+            let read = |file| fs::read_to_string(thread.path().join(file)).unwrap_or_default();
+            let stat = read("stat");
+            let Some((name, state)) = stat.rsplit_once(") ") else { continue };
+            if is_own || state.starts_with(['D', 'Z']) {
+                let (process, stack) = (process.path(), read("stack"));
+                report += &format!("{}: {name}) {state:.1}\n{stack}", process.display());
+            }
+        }
+    }
+    report
 }
 
 /// With both dead nothing throttles, so that is for the hosts with no hog.

@@ -1,4 +1,4 @@
-//! The agent's side: finds the keeper, or starts one, and replaces it when it fails.
+//! The agent's side: finds the keeper, or starts one, and talks to it.
 
 use std::{
     collections::VecDeque,
@@ -12,11 +12,11 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use futures::{SinkExt, StreamExt, stream::BoxStream};
+use futures::{SinkExt, StreamExt};
 use rustix::process::{Pid, geteuid};
 use tailbound_model::Mono;
 use tailbound_transport::{clock, daemon, vital};
-use tokio::{io::AsyncReadExt, net::UnixStream, sync::mpsc};
+use tokio::{io::AsyncReadExt, net::UnixStream, sync::mpsc, task::JoinHandle};
 
 use super::{Identity, Request, Update, protocol};
 use crate::{
@@ -33,7 +33,7 @@ const QUEUE: usize = 4096;
 /// A connection to a keeper.
 pub struct Client {
     requests: mpsc::Sender<Request>,
-    updates: BoxStream<'static, io::Result<Update>>,
+    updates: mpsc::UnboundedReceiver<Update>,
     /// Heartbeats sent since the keeper last spoke. Counted, not timed, since the time may have
     /// passed with the agent itself paused.
     unanswered: u32,
@@ -45,13 +45,21 @@ pub struct Client {
     pub file_limit: u64,
 }
 
+/// A new connection.
+pub struct Greeted {
+    pub client: Client,
+    pub first: Update,
+    /// Ends when the connection fails or the client gives it up, whether or not the client is polled.
+    pub carrier: JoinHandle<()>,
+}
+
 impl Client {
     /// The interval between heartbeats.
     pub const HEARTBEAT: Duration = Duration::from_secs(1);
 
-    /// Connects to the host's keeper, and returns its first update. A keeper that does not answer,
+    /// Connects to the host's keeper. One that does not answer,
     /// or speaks another format, is replaced; its tasks carry on.
-    pub async fn connect(folder: &Folder) -> anyhow::Result<(Self, Update)> {
+    pub async fn connect(folder: &Folder) -> anyhow::Result<Greeted> {
         if let Some(Ok(greeted)) = timeout(KEEPER_TIMEOUT / 4, Self::greet(folder)).await {
             return Ok(greeted);
         }
@@ -81,20 +89,36 @@ impl Client {
         greeted
     }
 
-    async fn greet(folder: &Folder) -> io::Result<(Self, Update)> {
+    async fn greet(folder: &Folder) -> io::Result<Greeted> {
         let ((_private, path), told_through) = (folder.keeper_socket()?, clock::now());
-        let (mut outgoing, mut updates) = protocol::split(UnixStream::connect(path).await?);
-        let first = updates.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+        let (mut outgoing, mut incoming) = protocol::split(UnixStream::connect(path).await?);
+        let first = incoming.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
         let (requests, mut queue) = mpsc::channel(QUEUE);
-        tokio::spawn(vital::task(async move {
-            while let Some(request) = queue.recv().await
-                && outgoing.send(request).await.is_ok()
-            {}
+        // Each launch brings four updates at most, and each heartbeat one.
+        let (heard, updates) = mpsc::unbounded_channel();
+        let carrier = tokio::spawn(vital::task(async move {
+            let write = async {
+                while let Some(request) = queue.recv().await
+                    && outgoing.send(request).await.is_ok()
+                {}
+                heard.closed().await;
+            };
+            let read = async {
+                while let Some(Ok(update)) = incoming.next().await
+                    && heard.send(update).is_ok()
+                {}
+            };
+            tokio::select! {
+                () = write => {}
+                () = read => {}
+                () = heard.closed() => {}
+            }
         }));
-        let (updates, sent) = (updates.boxed(), VecDeque::new());
+        let sent = VecDeque::new();
         let file_limit =
             file_limit(folder).unwrap_or(super::OPEN_FILES).min(daemon::file_limit() as u64);
-        Ok((Self { requests, updates, unanswered: 0, sent, told_through, file_limit }, first))
+        let client = Self { requests, updates, unanswered: 0, sent, told_through, file_limit };
+        Ok(Greeted { client, first, carrier })
     }
 
     /// Queues a request. If it cannot be, the connection counts as failed.
@@ -104,16 +128,16 @@ impl Client {
             self.sent.push_back(clock::now());
         }
         if self.requests.try_send(request).is_err() {
-            self.updates = futures::stream::empty().boxed();
+            self.updates.close();
         }
     }
 
     /// The next update, or `None` once the connection has failed.
     pub async fn next(&mut self) -> Option<Update> {
         if Self::HEARTBEAT * self.unanswered > KEEPER_TIMEOUT {
-            return None;
+            self.updates.close();
         }
-        let update = self.updates.next().await?.ok()?;
+        let update = self.updates.recv().await?;
         self.unanswered = 0;
         if let Update::Alive { all_told } = update {
             self.told_through =

@@ -1,7 +1,8 @@
-//! Gives the reaper a descriptor of each task's FIFO and stage before the task starts.
+//! Gives the reaper a descriptor of each task's FIFO, stage and mount namespace before the task starts.
 //!
 //! What a FIFO holds goes with its last descriptor. Once a task has ended, that would be its keeper's.
-//! The descriptors travel over a socket that is the keeper's stdout, which no task inherits.
+//! The descriptors travel over a socket that is the keeper's stdout, which no task inherits. Each comes
+//! with a number: that of a process in the namespace, or 0 for a FIFO.
 
 use std::{
     fs::File,
@@ -12,6 +13,7 @@ use std::{
         unix::{fs::MetadataExt, net::UnixStream},
     },
     path::Path,
+    sync::mpsc,
     thread::JoinHandle,
     time::Duration,
 };
@@ -26,6 +28,8 @@ use rustix::{
 };
 use tailbound_transport::vital;
 
+use super::mounts::{self, Held};
+
 /// How often deleted FIFOs are let go of while no task starts.
 const SWEEP: Duration = Duration::from_secs(1);
 
@@ -39,39 +43,56 @@ impl Custody {
     pub fn start() -> io::Result<(Self, OwnedFd)> {
         let (own, keepers) = UnixStream::pair()?;
         own.set_read_timeout(Some(SWEEP))?;
-        let _outputs = vital::thread("custody", move || hold(&own))?;
+        let namespaces = mounts::start()?;
+        let _outputs = vital::thread("custody", move || hold(&own, &namespaces))?;
         Ok((Self { _outputs }, keepers.into()))
     }
 }
 
-fn hold(keeper: &UnixStream) -> Vec<File> {
+fn hold(keeper: &UnixStream, namespaces: &mpsc::Sender<Held>) -> Vec<File> {
     let mut outputs = Vec::new();
     loop {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let (mut byte, mut control) = ([0], RecvAncillaryBuffer::new(&mut space));
-        let data = &mut [IoSliceMut::new(&mut byte)];
+        let (mut number, mut control) = ([0; 4], RecvAncillaryBuffer::new(&mut space));
+        let data = &mut [IoSliceMut::new(&mut number)];
         match rustix::net::recvmsg(keeper, data, &mut control, RecvFlags::CMSG_CLOEXEC) {
             Ok(received) if received.bytes > 0 => {}
             Err(Errno::AGAIN | Errno::INTR) => {}
             _ => return outputs,
         }
         for message in control.drain() {
-            if let RecvAncillaryMessage::ScmRights(fifos) = message {
-                outputs.extend(fifos.map(File::from));
+            let RecvAncillaryMessage::ScmRights(files) = message else { continue };
+            let files = files.map(File::from);
+            match u32::from_ne_bytes(number) {
+                0 => outputs.extend(files),
+                member => (files.flat_map(|namespace| Held::new(namespace, member)))
+                    .for_each(|held| drop(namespaces.send(held))),
             }
         }
         outputs.retain(is_in_use);
     }
 }
 
-/// The keeper's side. It never waits, since a descriptor that is on its way keeps the FIFO open too.
 pub fn hand_over(fifo: &Path) -> io::Result<()> {
-    let fifo = open(fifo)?;
+    send(&open(fifo)?, 0)
+}
+
+pub fn hand_over_mounts(process: u32) -> io::Result<()> {
+    send(&File::open(mounts::path(process))?, process)
+}
+
+/// The keeper's side. It never waits, since a descriptor that is on its way keeps its file open too.
+fn send(file: &File, number: u32) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let (fifos, mut control) = ([fifo.as_fd()], SendAncillaryBuffer::new(&mut space));
-    control.push(SendAncillaryMessage::ScmRights(&fifos));
+    let (files, mut control) = ([file.as_fd()], SendAncillaryBuffer::new(&mut space));
+    control.push(SendAncillaryMessage::ScmRights(&files));
     let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-    rustix::net::sendmsg(io::stdout(), &[IoSlice::new(&[0])], &mut control, flags)?;
+    rustix::net::sendmsg(
+        io::stdout(),
+        &[IoSlice::new(&number.to_ne_bytes())],
+        &mut control,
+        flags,
+    )?;
     Ok(())
 }
 

@@ -20,6 +20,7 @@ mod runs;
 mod scratch;
 mod spawn;
 mod stage;
+mod succession;
 
 use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
@@ -37,6 +38,7 @@ use runs::Runs;
 pub use runs::{Launched, kill_stored, launched, lives, vacated_at};
 use rustix::process::{Resource, Rlimit};
 pub use spawn::{become_user, close_from, reset_signals};
+pub use succession::Succession;
 use tailbound_isolation::Isolation;
 use tailbound_model::Mono;
 use tailbound_transport::{clock, vital};
@@ -89,7 +91,7 @@ pub fn run(folder: Folder) -> anyhow::Result<()> {
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     tokio::task::LocalSet::new().block_on(&runtime, async {
-        let runs = Runs::recover(folder.clone(), isolation.clone(), mounts::Mounts::start()?)?;
+        let runs = Runs::recover(folder.clone(), isolation.clone())?;
         let heard = clock::now();
         let lease_ends = heard + LEASE;
         Keeper {

@@ -1,52 +1,69 @@
-//! Holds best-effort tasks' mount namespaces, so that no task is the last to let go of its own.
+//! The reaper holds best-effort tasks' mount namespaces, so that no task is the last to let go of its own.
 //!
 //! Whoever frees one takes a kernel lock that every exit and unmount on the machine may need. A task that
-//! starves at idle priority has kept it for 6 s, and no replica could end meanwhile.
+//! starves at idle priority has kept it for 6 s, and no replica could end meanwhile. The keeper must not
+//! wait for that lock either: killed there, it would neither die nor make way for a successor.
 
 use std::{
-    fs::File,
-    io::{self, PipeWriter, Read, Write},
-    os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd},
-    rc::Rc,
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::MetadataExt,
+    sync::mpsc,
+    time::Duration,
 };
 
-use rustix::process::Pid;
 use tailbound_transport::vital;
 
-/// Frees namespaces on a thread, since that waits for every CPU and for the task's shared memory.
-///
-/// The thread makes only system calls and takes no lock, so the keeper may fork beside it.
-#[derive(Clone)]
-pub struct Mounts(Rc<PipeWriter>);
+use crate::folder;
 
-/// Keeps one namespace until it is dropped.
-pub struct Held(Option<File>, Mounts);
+/// A process that has left its namespace may still be letting go of it for this long.
+const LAST_STEPS: Duration = Duration::from_millis(250);
 
-impl Mounts {
-    pub fn start() -> io::Result<Self> {
-        let ((mut numbers, closer), (mut begun, beginning)) = (io::pipe()?, io::pipe()?);
-        vital::thread("mounts", move || {
-            drop(beginning);
-            let mut number = [0; size_of::<RawFd>()];
-            while numbers.read_exact(&mut number).is_ok() {
-                // SAFETY: `Held` gave up this descriptor as it wrote the number.
-                drop(unsafe { OwnedFd::from_raw_fd(RawFd::from_ne_bytes(number)) });
-            }
-        })?;
-        begun.read_to_end(&mut Vec::new())?;
-        Ok(Self(Rc::new(closer)))
-    }
+pub fn path(process: u32) -> String {
+    format!("/proc/{process}/ns/mnt")
+}
 
-    /// Holds nothing if the process has ended.
-    pub fn hold(&self, process: Pid) -> Held {
-        Held(File::open(format!("/proc/{process}/ns/mnt")).ok(), self.clone())
+/// One namespace, which is kept until two looks in a row find no process in it.
+pub struct Held {
+    _namespace: File,
+    inode: u64,
+    /// A process that was in it at the last look.
+    member: Option<u32>,
+}
+
+impl Held {
+    pub fn new(namespace: File, member: u32) -> io::Result<Self> {
+        Ok(Self { inode: namespace.metadata()?.ino(), _namespace: namespace, member: Some(member) })
     }
 }
 
-impl Drop for Held {
-    fn drop(&mut self) {
-        let given =
-            |file: &mut File| (&*self.1.0).write_all(&file.as_raw_fd().to_ne_bytes()).is_ok();
-        std::mem::forget(self.0.take_if(given));
-    }
+/// Starts the thread that holds whatever is sent to it, also after the sender has gone.
+pub fn start() -> io::Result<mpsc::Sender<Held>> {
+    let (sender, arrivals) = mpsc::channel();
+    vital::thread("mounts", move || {
+        while let Ok(first) = arrivals.recv() {
+            let mut held = vec![first];
+            while !held.is_empty() {
+                std::thread::sleep(LAST_STEPS);
+                held.extend(arrivals.try_iter());
+                free_unused(&mut held);
+            }
+        }
+    })?;
+    Ok(sender)
+}
+
+fn free_unused(held: &mut Vec<Held>) {
+    let namespace_of = |process| Some(fs::metadata(path(process)).ok()?.ino());
+    let members = std::cell::LazyCell::new(|| {
+        let all = folder::numbered("/proc".as_ref()).into_iter().map(|process| process as u32);
+        BTreeMap::from_iter(all.filter_map(|process| Some((namespace_of(process)?, process))))
+    });
+    held.retain_mut(|held| {
+        let last = held.member;
+        let stayed = last.filter(|process| namespace_of(*process) == Some(held.inode));
+        held.member = stayed.or_else(|| members.get(&held.inode).copied());
+        last.or(held.member).is_some()
+    });
 }

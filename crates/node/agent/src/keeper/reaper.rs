@@ -1,8 +1,8 @@
 //! The keeper's parent, which inherits its tasks when it dies.
 //!
 //! An exit code goes with its process, and what a FIFO holds goes with its last descriptor. The reaper
-//! keeps both for the next keeper. While its keeper lives it only reaps orphans and holds the FIFOs,
-//! and it leaves with the last task that it has inherited.
+//! keeps both for the next keeper. While its keeper lives it only reaps orphans, and holds the FIFOs and
+//! the [mount namespaces](super::mounts). It leaves with the last task that it has inherited.
 
 use std::{
     collections::BTreeMap,

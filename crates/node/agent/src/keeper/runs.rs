@@ -6,12 +6,12 @@ use std::{
     io,
     os::fd::OwnedFd,
     rc::{Rc, Weak},
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
-use tailbound_isolation::{Isolation, TaskKey};
+use tailbound_isolation::Isolation;
 use tailbound_lifecycle::Exit;
 use tailbound_model::{Mono, Secret, TaskId};
 use tailbound_transport::{clock, vital};
@@ -24,7 +24,6 @@ use tokio::{
 
 use super::{
     custody,
-    mounts::{Held, Mounts},
     output::{self, Copier, Pace},
     overrun::Race,
     process::{self, Identity},
@@ -39,9 +38,6 @@ use crate::{
     logs::Writer,
     record::Record,
 };
-
-/// A process that has left its group may still be ending for this long.
-const LAST_STEPS: Duration = Duration::from_millis(250);
 
 /// A task's `run` file.
 #[derive(Serialize, Deserialize)]
@@ -75,9 +71,6 @@ struct Shared {
     aftermaths: RefCell<BTreeMap<TaskId, Aftermath>>,
     copiers: RefCell<BTreeMap<TaskId, Copying>>,
     pace: Pace,
-    mounts: Mounts,
-    /// With the attempt that each belongs to.
-    held: RefCell<BTreeMap<TaskId, (TaskKey, u32, Held)>>,
     /// The processes that wait for their release.
     waiting: RefCell<BTreeMap<TaskId, Forked>>,
     /// Each launch sends four updates at most, and the agent awaits them before it launches more.
@@ -86,8 +79,8 @@ struct Shared {
 
 impl Runs {
     /// Takes over whatever an earlier keeper left.
-    pub fn recover(folder: Folder, isolation: Isolation, mounts: Mounts) -> io::Result<Self> {
-        let (runs, aftermaths, copiers, pace, held, waiting, agent) = Default::default();
+    pub fn recover(folder: Folder, isolation: Isolation) -> io::Result<Self> {
+        let (runs, aftermaths, copiers, pace, waiting, agent) = Default::default();
         let this = Self(Rc::new(Shared {
             folder,
             isolation,
@@ -95,8 +88,6 @@ impl Runs {
             aftermaths,
             copiers,
             pace,
-            mounts,
-            held,
             waiting,
             agent,
         }));
@@ -111,6 +102,10 @@ impl Runs {
                 {
                     let (pid, started) = (process.pid, stored.started);
                     stored.run.state = RunState::Running { pid, started };
+                    // Its first reaper may be dead, or of a release that held no namespaces.
+                    if !stored.committed {
+                        let _it_may_have_ended = custody::hand_over_mounts(pid);
+                    }
                     spawn_local(vital::task(this.clone().watch(
                         task,
                         stored.run.attempt,
@@ -179,7 +174,6 @@ impl Runs {
         };
         self.0.runs.borrow_mut().insert(task, stored);
         self.0.aftermaths.borrow_mut().remove(&task);
-        self.0.held.borrow_mut().remove(&task);
         // SAFETY: passed on to the caller.
         if let Err(error) = unsafe { self.fork(launch) } {
             self.fail(task, attempt, error);
@@ -188,7 +182,7 @@ impl Runs {
 
     pub fn kill(&self, task: TaskId) {
         if let Some(Forked { pid, attempt, .. }) = self.0.waiting.borrow_mut().remove(&task) {
-            self.abort(task, pid, attempt);
+            abort(pid);
             return self.update(task, attempt, RunState::Exited(Exit::Unseen));
         }
         let runs = self.0.runs.borrow();
@@ -232,7 +226,7 @@ impl Runs {
     ///
     /// No other thread may take a lock.
     unsafe fn fork(&self, launch: &Launch) -> io::Result<()> {
-        let Shared { folder, isolation, mounts, held, .. } = &*self.0;
+        let Shared { folder, isolation, .. } = &*self.0;
         let task = launch.key.task;
         let output = output::create(&folder.output(task), launch.user, launch.key.committed)?;
         self.copy_output(task, &launch.secrets, launch.key.committed, false)?;
@@ -256,7 +250,7 @@ impl Runs {
             spawn::fork(launch, (isolation, brand), &work, &output, is_written_down, copy)
         }?;
         if launch.namespaces && !launch.key.committed {
-            held.borrow_mut().insert(task, (launch.key, launch.attempt, mounts.hold(pid)));
+            let _it_may_have_ended = custody::hand_over_mounts(pid.as_raw_pid() as u32);
         }
         let forked = Forked { pid, failure, attempt: launch.attempt };
         if !launch.is_held {
@@ -273,7 +267,7 @@ impl Runs {
         let attempt = forked.attempt;
         self.0.runs.borrow_mut().entry(task).and_modify(|it| it.started = clock::now());
         if spawn::has_given_up(&forked.failure) {
-            self.abort(task, forked.pid, attempt);
+            abort(forked.pid);
             let exit = Exit::Hindered("its process was killed while it waited to start".into());
             self.update(task, attempt, RunState::Exited(exit));
         } else if let Err(error) = self.let_go(task, forked) {
@@ -297,16 +291,7 @@ impl Runs {
             Ok(())
         };
         // A process that is not written down could be started twice, so it may not run at all.
-        watch().inspect_err(|_| self.abort(task, pid, attempt))
-    }
-
-    /// Ends a process that was never let go.
-    fn abort(&self, task: TaskId, pid: Pid, attempt: u32) {
-        spawn_local(self.clone().release_mounts(task, attempt));
-        let _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL);
-        if let Ok(handle) = rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty()) {
-            spawn_local(process::wait(handle, || ()));
-        }
+        watch().inspect_err(|_| abort(pid))
     }
 
     fn fail(&self, task: TaskId, attempt: u32, error: io::Error) {
@@ -393,7 +378,6 @@ impl Runs {
         let exit = if reason.is_empty() { exit } else { Exit::NotStarted(reason) };
         self.update(task, attempt, RunState::Exited(exit));
         drop(zombie);
-        self.release_mounts(task, attempt).await;
     }
 
     /// Notes that a launch with volumes has no process left, for an agent that is away. Only a cgroup
@@ -422,18 +406,6 @@ impl Runs {
         std::future::pending().await
     }
 
-    /// Lets go of the attempt's namespace, and with it of its shared memory, once its last process has.
-    async fn release_mounts(self, task: TaskId, attempt: u32) {
-        let key = || Some(self.0.held.borrow().get(&task).filter(|it| it.1 == attempt)?.0);
-        while let Some(task_key) = key() {
-            let is_empty = self.0.isolation.task(task_key).pids().unwrap_or_default().is_empty();
-            tokio::time::sleep(LAST_STEPS).await;
-            if is_empty && key().is_some() {
-                self.0.held.borrow_mut().remove(&task);
-            }
-        }
-    }
-
     fn update(&self, task: TaskId, attempt: u32, state: RunState) {
         let mut runs = self.0.runs.borrow_mut();
         let Some(stored) = runs.get_mut(&task).filter(|stored| stored.run.attempt == attempt)
@@ -447,6 +419,14 @@ impl Runs {
             tracing::warn!(%task, %error, "cannot store an exit");
         }
         self.tell(Update::Run(task, stored.run.clone()));
+    }
+}
+
+/// Ends a process that was never let go.
+fn abort(pid: Pid) {
+    let _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL);
+    if let Ok(handle) = rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty()) {
+        spawn_local(process::wait(handle, || ()));
     }
 }
 
