@@ -121,34 +121,8 @@ impl Conditions for Measured<'_> {
 
 /// Adopts what is running, then supervises the host for as long as it is polled, or until it has
 /// shut down.
-pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> anyhow::Result<()> {
-    for (task, memo) in parts.residents.memos() {
-        parts.lifecycle.adopt(task, memo.clone());
-    }
-    let mut succession = Succession::start(parts.folder.clone())?;
-    let (keeper, runs) = succession.next().await?;
-    let (chores, applied, probes, steps, pulling) = Default::default();
-    let (disk, cache) = (DiskWatch::new(parts.folder.clone()), Cache::open(&parts.folder));
-    let mut this = Supervisor {
-        parts,
-        succession,
-        keeper,
-        chores,
-        applied,
-        probes,
-        steps,
-        pulling,
-        disk,
-        cache,
-    };
-    this.handle_update(runs);
-    this.report_cpu_times();
-    this.parts.guard.adopted_all();
-    this.parts.uplink.alive(this.parts.lifecycle.alive());
-    let has_room = this.disk.look(clock::now()).is_none();
-    this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
-    this.parts.uplink.watched(Mono(0), Vec::new());
-
+pub async fn run(parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> anyhow::Result<()> {
+    let mut this = Supervisor::adopt(parts).await?;
     let mut latest = Latest::load(&this.parts.folder, this.parts.residents.memos().count() > 0)?;
     let mut assignments = this.parts.uplink.assignments();
     assignments.mark_changed();
@@ -213,6 +187,36 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
 }
 
 impl Supervisor {
+    async fn adopt(mut parts: Parts) -> anyhow::Result<Self> {
+        for (task, memo) in parts.residents.memos() {
+            parts.lifecycle.adopt(task, memo.clone());
+        }
+        let mut succession = Succession::start(parts.folder.clone())?;
+        let (keeper, runs) = succession.next().await?;
+        let (chores, applied, probes, steps, pulling) = Default::default();
+        let (disk, cache) = (DiskWatch::new(parts.folder.clone()), Cache::open(&parts.folder));
+        let mut this = Self {
+            parts,
+            succession,
+            keeper,
+            chores,
+            applied,
+            probes,
+            steps,
+            pulling,
+            disk,
+            cache,
+        };
+        this.handle_update(runs);
+        this.report_cpu_times();
+        this.parts.guard.adopted_all();
+        this.parts.uplink.alive(this.parts.lifecycle.alive());
+        let has_room = this.disk.look(clock::now()).is_none();
+        this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
+        this.parts.uplink.watched(Mono(0), Vec::new());
+        Ok(this)
+    }
+
     fn do_chores(&mut self) {
         self.parts.residents.weigh(clock::now());
         self.parts.residents.weigh_best_effort();
