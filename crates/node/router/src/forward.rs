@@ -89,6 +89,9 @@ pub(crate) trait Errand: Send + Sync + 'static {
     /// For how long the caller itself has kept the request waiting.
     fn held_back(&self) -> Duration;
 
+    /// Whether the proxy has ended it to make room.
+    fn is_cut(&self) -> bool;
+
     fn connect(
         &self,
         to: &Chosen,
@@ -179,7 +182,7 @@ impl<F: Future + Send + 'static> Attempts<F> {
     }
 }
 
-/// A request that has no answer yet. If it is dropped so, its caller has left.
+/// A request that has no answer yet. If it is dropped so, its caller has left or was cut off.
 struct Pending<'a, E: Errand> {
     service: &'a Arc<Service>,
     errand: &'a Arc<E>,
@@ -230,7 +233,10 @@ impl<E: Errand> Drop for Pending<'_, E> {
     fn drop(&mut self) {
         let now = clock::now();
         let wait = self.wait(now);
-        self.service.meter.lock().handle_abandoned(now, wait);
+        match self.errand.is_cut() {
+            true => self.service.meter.lock().handle_request(now, wait, true),
+            false => self.service.meter.lock().handle_abandoned(now, wait),
+        }
     }
 }
 

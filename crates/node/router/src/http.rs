@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use http::{
     HeaderMap, HeaderValue, Request, Response, StatusCode, Version,
-    header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODING},
+    header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER, TRANSFER_ENCODING},
     request::Parts,
 };
 use http_body_util::{Either, Full};
@@ -21,13 +21,14 @@ use hyper_util::rt::TokioIo;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use tailbound_model::{Mono, Protocol};
 use tailbound_requests::{HEDGE_HEADER, is_grpc_failure, is_http_failure};
-use tailbound_routing::Counting;
+use tailbound_routing::{ClientKey, Counting, Refusal};
 use tailbound_transport::clock;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     coding::Gunzip,
     forward::{Errand, Failure, Miss, Permits, forward},
+    gate::{Gate, Pass},
     headers,
     inbound::{Caller, Terms, Upload},
     relayed::Relayed,
@@ -40,11 +41,18 @@ use crate::{
 };
 
 /// A caller cancels many streams at once when their deadlines pass together.
-const TERMS: Terms =
-    Terms { buffer_bytes: BUFFER_BYTES, streams: 1000, cancelled: 10_000, adds_date: false };
+const TERMS: Terms = Terms {
+    buffer_bytes: BUFFER_BYTES,
+    streams: 1000,
+    cancelled: 10_000,
+    frame_bytes: 16 << 20,
+    adds_date: false,
+};
 /// How long a retiring worker leaves an idle HTTP/1 connection open. A close could cross a request,
 /// so it prefers to say `Connection: close` in the next answer.
 const RETIRING_IDLE_LIMIT: Duration = Duration::from_secs(120);
+/// How long a connection that has no place stays open, to have its requests refused.
+const TURNING_AWAY: Duration = Duration::from_secs(1);
 
 pub(crate) const GRPC_TIMEOUT: &str = "grpc-timeout";
 pub(crate) const GRPC_ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
@@ -52,7 +60,7 @@ pub(crate) const GRPC_ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
 pub(crate) type Reply = Response<Either<Relayed, Full<Bytes>>>;
 
 /// Serves one caller's connection.
-pub(crate) async fn serve(service: Arc<Service>, caller: Brittle, shift: Shift) {
+pub(crate) async fn serve(service: Arc<Service>, caller: Brittle, gate: &Arc<Gate>, shift: Shift) {
     let has_idled = async || {
         shift.over().await;
         sleep(RETIRING_IDLE_LIMIT).await;
@@ -62,10 +70,15 @@ pub(crate) async fn serve(service: Arc<Service>, caller: Brittle, shift: Shift) 
         () = has_idled() => return,
     };
     let Ok(caller) = caller else { return };
-    let answer = |request: Request<Upload>| {
+    let answer = |request: Request<Upload>, pass: Arc<Pass>| {
         let (service, shift, version) = (service.clone(), shift.clone(), request.version());
+        let (head, body) = request.into_parts();
+        let refused = admit(&service, gate, None, &head, &pass);
         async move {
-            let mut reply = handle(&service, request, &shift).await;
+            let mut reply = match refused {
+                None => handle(&service, Request::from_parts(head, body), pass, &shift).await,
+                Some(reply) => reply,
+            };
             close_if_last(&mut reply, version, &shift);
             reply
         }
@@ -74,6 +87,45 @@ pub(crate) async fn serve(service: Arc<Service>, caller: Brittle, shift: Shift) 
     let is_http2 = caller.is_http2;
     let finish = async { if is_http2 { shift.over().await } else { has_idled().await } };
     caller.serve(&TERMS, answer, finish).await;
+}
+
+/// Refuses the requests of a connection that has no place.
+pub(crate) async fn turn_away(service: &Service, caller: Brittle, why: Refusal) {
+    let answer = |request: Request<Upload>, _| {
+        let (head, _) = request.into_parts();
+        let mut reply = no_place(service, &head, why);
+        if head.version != Version::HTTP_2 {
+            reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        std::future::ready(reply)
+    };
+    let served = async {
+        let Ok(caller) = Caller::hear(caller).await else { return };
+        Box::pin(caller.serve(&TERMS, answer, sleep(TURNING_AWAY / 2))).await;
+    };
+    let _is_slow = timeout(TURNING_AWAY, served).await;
+}
+
+/// Gives the request a place, or returns its refusal.
+pub(crate) fn admit(
+    service: &Service,
+    gate: &Arc<Gate>,
+    client: Option<ClientKey>,
+    head: &Parts,
+    pass: &Pass,
+) -> Option<Reply> {
+    pass.admit(gate, service.claim(client)).err().map(|why| no_place(service, head, why))
+}
+
+fn no_place(service: &Service, head: &Parts, why: Refusal) -> Reply {
+    service.count_refusal(Some((head.method.as_str(), head.uri.path())));
+    let mut reply = refusal(head, StatusCode::SERVICE_UNAVAILABLE, &why.to_string());
+    let fields = reply.headers_mut();
+    let _none_before = match fields.contains_key("grpc-status") {
+        true => fields.insert("grpc-retry-pushback-ms", HeaderValue::from_static("1000")),
+        false => fields.insert(RETRY_AFTER, HeaderValue::from_static("1")),
+    };
+    reply
 }
 
 /// Once the shift is over, has an HTTP/1 caller take its next request to a new connection.
@@ -87,9 +139,13 @@ pub(crate) fn close_if_last(reply: &mut Reply, version: Version, shift: &Shift) 
 pub(crate) async fn handle(
     service: &Arc<Service>,
     request: Request<Upload>,
+    pass: Arc<Pass>,
     shift: &Shift,
 ) -> Reply {
     let (mut head, body) = request.into_parts();
+    if let Either::Right(inflow) = &body {
+        inflow.cover();
+    }
     let (manner, path) = (service.manner().await, head.uri.path());
     let is_http2 = manner.protocol == Protocol::Grpc || head.version == Version::HTTP_2;
     // A gateway has already rewritten the version.
@@ -105,9 +161,10 @@ pub(crate) async fn handle(
         return refusal(&head, StatusCode::BAD_REQUEST, why);
     }
     // An HTTP/2 replica may decline any request, which then goes again.
-    let tape = Tape::new(body, repeatable || is_http2, head.extensions.remove());
+    let tape = Tape::new(body, repeatable || is_http2, head.extensions.remove(), &pass);
     head.headers.remove(HEDGE_HEADER);
-    let call = Arc::new(Call { head, tape, repeatable, counting, waiting: AtomicU32::new(0) });
+    let call =
+        Arc::new(Call { head, tape, pass, repeatable, counting, waiting: AtomicU32::new(0) });
     let (chosen, (lease, mut answer)) = match forward(service, &call).await {
         Ok(answered) => answered,
         Err(failure) => {
@@ -127,7 +184,8 @@ pub(crate) async fn handle(
                 "the replica switched protocols unasked",
             );
         };
-        shift.spawn(switch_over(caller, hyper::upgrade::on(&mut answer), chosen));
+        let open = (chosen, call.pass.clone());
+        shift.spawn(switch_over(caller, hyper::upgrade::on(&mut answer), open));
         return answer.map(|_| Either::Right(Full::default()));
     }
     headers::strip_hop_by_hop(answer.headers_mut());
@@ -154,7 +212,7 @@ pub(crate) async fn handle(
     Response::from_parts(head, Either::Left(body))
 }
 
-async fn switch_over(caller: OnUpgrade, replica: OnUpgrade, _open: Chosen) {
+async fn switch_over(caller: OnUpgrade, replica: OnUpgrade, _open: (Chosen, Arc<Pass>)) {
     if let Ok((caller, replica)) = tokio::try_join!(caller, replica) {
         let _ends_both = tunnel::join(TokioIo::new(caller), TokioIo::new(replica)).await;
     }
@@ -201,6 +259,7 @@ pub(crate) fn has_failed_grpc(fields: &HeaderMap) -> bool {
 pub(crate) struct Call {
     pub head: Parts,
     tape: Tape,
+    pub pass: Arc<Pass>,
     repeatable: bool,
     counting: Counting,
     /// How many copies of it have been sent, and have no outcome yet.
@@ -230,6 +289,10 @@ impl Errand for Call {
         self.tape.held_back()
     }
 
+    fn is_cut(&self) -> bool {
+        self.pass.is_cut()
+    }
+
     async fn connect(&self, to: &Chosen) -> io::Result<Lease> {
         if to.is_suspect {
             to.upstream.check_host().await?;
@@ -251,7 +314,7 @@ impl Errand for Call {
         if self.waiting.fetch_add(1, Relaxed) > 0 {
             request.headers_mut().insert(HEDGE_HEADER, lease.own_port().into());
         }
-        let outcome = lease.send(request).await;
+        let outcome = lease.send(request, &self.pass).await;
         self.waiting.fetch_sub(1, Relaxed);
         let unanswered = match outcome {
             Ok(answer) => return Ok((lease, answer)),

@@ -1,4 +1,4 @@
-//! An HTTP/2 connection to a replica, and the bodies of any HTTP/2 stream.
+//! An HTTP/2 connection to a replica, and how any HTTP/2 stream is sent.
 //!
 //! It uses `h2` directly, since hyper's client gives the same error for a stream that the replica
 //! has declined as for one that was open when the replica began to close.
@@ -6,24 +6,26 @@
 use std::{
     future::poll_fn,
     io,
-    pin::{Pin, pin},
+    pin::pin,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
 };
 
 use bytes::{Buf, Bytes};
 use futures::FutureExt;
-use h2::{Reason, RecvStream, SendStream, client::SendRequest};
-use http::{HeaderMap, Request, Response, header::CONTENT_LENGTH};
+use h2::{Reason, SendStream, client::SendRequest};
+use http::{Request, Response};
 use http_body_util::BodyExt;
-use hyper::body::{Body, Frame, SizeHint};
+use hyper::body::{Body, Frame};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
+    gate::Pass,
+    inflow::{Inflow, Windows},
     tape::{Error, Playback},
     upstream::{BUFFER_BYTES, STREAM_WINDOW, Unanswered},
 };
@@ -45,6 +47,7 @@ pub(crate) struct Connection {
     has_answered: AtomicBool,
     /// Each upload that waits for the replica to read holds a strong reference.
     waiting: Claim,
+    windows: Arc<Windows>,
 }
 
 impl Connection {
@@ -64,9 +67,11 @@ impl Connection {
             .data_frame_budget(usize::MAX)
             .max_send_buffer_size(STREAM_WINDOW as usize)
             .max_header_list_size(BUFFER_BYTES as u32);
+        let (windows, stream) = Windows::on(stream);
         let (sender, driver) = builder.handshake(stream).await.map_err(io::Error::other)?;
         let (has_answered, waiting) = Default::default();
-        Ok((Self { sender, own_port, has_answered, waiting }, in_batches(driver)))
+        let driver = in_batches(driver, windows.clone());
+        Ok((Self { sender, own_port, has_answered, waiting, windows }, driver))
     }
 
     /// Whether it takes new streams, which it does not after a GOAWAY.
@@ -88,7 +93,11 @@ impl Connection {
         self.waiting.clone()
     }
 
-    pub async fn send(&self, request: Request<Playback>) -> Result<Response<Inflow>, Unanswered> {
+    pub async fn send(
+        &self,
+        request: Request<Playback>,
+        pass: &Arc<Pass>,
+    ) -> Result<Response<Inflow>, Unanswered> {
         let (head, body) = request.into_parts();
         let is_whole = body.is_end_stream();
         let opened = self.sender.clone().send_request(Request::from_parts(head, ()), is_whole);
@@ -105,7 +114,10 @@ impl Connection {
         });
         let answer = answer.await.map_err(|error| self.explain(&error))?;
         self.has_answered.store(true, Relaxed);
-        Ok(answer.map(|stream| Inflow { stream, length: None, upload }))
+        let mut answer = answer.map(|stream| self.windows.body(stream, None, pass));
+        answer.body().cover();
+        answer.body_mut().upload = upload;
+        Ok(answer)
     }
 
     /// RFC 9113, section 8.7. `h2` fails a stream with a GOAWAY only if it is above the last one that
@@ -123,7 +135,7 @@ impl Connection {
 
 /// Drives a connection, but lets the other tasks that are ready run first each time. Their frames then
 /// share one write. Tokio would run the connection at once, for every frame.
-pub(crate) async fn in_batches<T>(connection: impl Future<Output = T>) -> T {
+pub(crate) async fn in_batches<T>(connection: impl Future<Output = T>, windows: Arc<Windows>) -> T {
     let (mut connection, mut has_queued) = (pin!(connection), false);
     let poll = |context: &mut Context| {
         has_queued = !has_queued;
@@ -131,7 +143,9 @@ pub(crate) async fn in_batches<T>(connection: impl Future<Output = T>) -> T {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
-        connection.as_mut().poll(context)
+        let polled = connection.as_mut().poll(context);
+        windows.look();
+        polled
     };
     poll_fn(poll).await
 }
@@ -179,56 +193,5 @@ where
         }
         let is_last = body.is_end_stream();
         stream.send_data(data, is_last).ok().filter(|()| !is_last)?;
-    }
-}
-
-/// A body that comes over HTTP/2. To drop an answer's before its end cancels the stream.
-pub(crate) struct Inflow {
-    stream: RecvStream,
-    /// What a request has declared.
-    length: Option<u64>,
-    /// An answer's request, while that is still being sent.
-    upload: Option<AbortOnDropHandle<Option<()>>>,
-}
-
-impl Inflow {
-    /// That of a request with these fields.
-    pub fn new(stream: RecvStream, fields: &HeaderMap) -> Self {
-        let length = fields.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-        Self { stream, length, upload: None }
-    }
-}
-
-impl Body for Inflow {
-    type Data = Bytes;
-    type Error = h2::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let Some(data) = ready!(self.stream.poll_data(context)?) else {
-            let trailers = ready!(self.stream.poll_trailers(context)?);
-            return Poll::Ready(trailers.map(Frame::trailers).map(Ok));
-        };
-        let _has_closed = self.stream.flow_control().release_capacity(data.len());
-        Poll::Ready(Some(Ok(Frame::data(data))))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.stream.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.length.map(SizeHint::with_exact).unwrap_or_default()
-    }
-}
-
-impl Drop for Inflow {
-    fn drop(&mut self) {
-        // A replica may answer first, and read the rest afterwards.
-        if self.stream.is_end_stream() {
-            drop(self.upload.take().map(AbortOnDropHandle::detach));
-        }
     }
 }

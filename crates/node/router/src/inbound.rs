@@ -7,6 +7,7 @@ use std::{
     future::poll_fn,
     io::{self, IoSlice},
     pin::{Pin, pin},
+    sync::{Arc, Weak},
     task::{Context, Poll},
     time::SystemTime,
 };
@@ -18,7 +19,7 @@ use http::{
     HeaderValue, Method, Request, Response, StatusCode,
     header::{CONTENT_LENGTH, DATE, EXPECT, TRANSFER_ENCODING},
 };
-use http_body_util::Either;
+use http_body_util::{BodyExt, Either};
 use hyper::{
     body::{Body, Incoming},
     server::conn::http1,
@@ -26,16 +27,20 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    headers,
-    http2::{self, Inflow},
+    gate::{Lane, Pass, Throttle},
+    headers, http2,
+    inflow::{Inflow, Windows},
     tape::Error,
     trailers::{Trailed, Trailers},
     upstream::{MAX_HEADERS, STREAM_WINDOW},
 };
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+/// How many answers to requests with no place one HTTP/2 caller may leave unread.
+const MAX_UNREAD_REFUSALS: usize = 250;
 
 /// A request's body.
 pub(crate) type Upload = Either<Incoming, Inflow>;
@@ -47,6 +52,8 @@ pub(crate) struct Terms {
     pub streams: u32,
     /// How many streams a caller may cancel before the proxy has got to them.
     pub cancelled: usize,
+    /// The memory that a caller's tiny frames may take, beside their bytes.
+    pub frame_bytes: usize,
     /// Whether an answer with no `Date` gets one.
     pub adds_date: bool,
 }
@@ -57,6 +64,7 @@ pub(crate) struct Caller<S> {
     /// Those bytes, until they are read again.
     first: Bytes,
     pub is_http2: bool,
+    throttle: Option<Throttle>,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Caller<S> {
@@ -67,14 +75,19 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Caller<S> {
                 break;
             }
         }
-        Ok(Self { stream, is_http2: first.starts_with(PREFACE), first: first.into() })
+        Ok(Self {
+            stream,
+            is_http2: first.starts_with(PREFACE),
+            first: first.into(),
+            throttle: None,
+        })
     }
 
     /// Once `finish` is ready, it completes the requests that it has and takes no more.
     pub async fn serve<F, B>(
-        self,
+        mut self,
         terms: &Terms,
-        answer: impl Fn(Request<Upload>) -> F + Send + Sync,
+        answer: impl Fn(Request<Upload>, Arc<Pass>) -> F + Send + Sync,
         finish: impl Future<Output = ()>,
     ) where
         F: Future<Output = Response<B>> + Send + 'static,
@@ -87,27 +100,34 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Caller<S> {
         let mut builder = http1::Builder::new();
         builder.max_buf_size(terms.buffer_bytes).max_headers(MAX_HEADERS);
         builder.auto_date_header(terms.adds_date);
+        let (lane, cut) = (Lane::default(), CancellationToken::new());
+        self.throttle = Some(Throttle::new(lane.clone()));
         let (trailers, stream) = Trailers::on(self);
         let handler = service_fn(|request: Request<Incoming>| {
             let trailers = trailers.for_answer_to(&request);
-            let reply = answer(request.map(Either::Left));
+            let pass = Pass::new(cut.clone());
+            lane.give_to(&pass);
+            let reply = answer(request.map(Either::Left), pass);
             reply.map(|it| Ok::<_, Infallible>(it.map(|body| Trailed::new(body, trailers))))
         });
         let mut connection =
             pin!(builder.serve_connection(TokioIo::new(stream), handler).with_upgrades());
-        tokio::select! {
-            biased;
-            _ = connection.as_mut() => return,
-            () = finish => connection.as_mut().graceful_shutdown(),
-        }
-        let _callers_own_affair = connection.await;
+        let served = async {
+            tokio::select! {
+                biased;
+                _ = connection.as_mut() => return,
+                () = finish => connection.as_mut().graceful_shutdown(),
+            }
+            let _callers_own_affair = connection.await;
+        };
+        cut.run_until_cancelled(served).await;
     }
 }
 
 async fn serve_http2<F, B>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     terms: &Terms,
-    answer: impl Fn(Request<Upload>) -> F,
+    answer: impl Fn(Request<Upload>, Arc<Pass>) -> F,
     finish: impl Future<Output = ()>,
 ) -> Result<(), h2::Error>
 where
@@ -120,9 +140,11 @@ where
         .max_pending_accept_reset_streams(terms.cancelled)
         .max_header_list_size(terms.buffer_bytes as u32)
         .max_send_buffer_size(terms.buffer_bytes)
+        .data_frame_budget(terms.frame_bytes)
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(STREAM_WINDOW * terms.streams);
     let (mut finish, mut is_finishing) = (pin!(finish), false);
+    let ((windows, stream), refusals) = (Windows::on(stream), Arc::new(()));
     let mut connection = tokio::select! {
         biased;
         connection = builder.handshake(stream) => connection?,
@@ -145,12 +167,23 @@ where
                 && headers::words(&head.headers, EXPECT)
                     .any(|it| it.eq_ignore_ascii_case("100-continue"));
             let (is_head, adds_date) = (head.method == Method::HEAD, terms.adds_date);
-            let body = Either::Right(Inflow::new(stream, &head.headers));
-            let reply = answer(Request::from_parts(head, body));
-            tokio::spawn(reply_to(respond, reply, Asked { must_continue, is_head, adds_date }));
+            let length =
+                head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+            let pass = Pass::new(CancellationToken::new());
+            let body = Either::Right(windows.body(stream, length, &pass));
+            let reply = answer(Request::from_parts(head, body), pass.clone());
+            let (asked, refusals) =
+                (Asked { must_continue, is_head, adds_date }, Arc::downgrade(&refusals));
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = reply_to(respond, reply, asked, &pass, refusals) => {}
+                    () = pass.until_cut() => {}
+                }
+            });
         }
     };
-    http2::in_batches(accept).await
+    http2::in_batches(accept, windows.clone()).await
 }
 
 struct Asked {
@@ -159,11 +192,34 @@ struct Asked {
     adds_date: bool,
 }
 
+/// Part of an answer, which may wait for the caller's window long after its body has ended.
+#[derive(Default)]
+struct Held<D> {
+    data: D,
+    _counted: (Option<Arc<Pass>>, Option<Arc<()>>),
+}
+
+impl<D: Buf> Buf for Held<D> {
+    fn remaining(&self) -> usize {
+        self.data.remaining()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.data.chunk()
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.data.advance(count);
+    }
+}
+
 /// Ends early if the caller resets the stream.
 async fn reply_to<B: Body<Error = Error, Data: Default> + Unpin>(
-    mut respond: SendResponse<B::Data>,
+    mut respond: SendResponse<Held<B::Data>>,
     reply: impl Future<Output = Response<B>>,
     Asked { mut must_continue, is_head, adds_date }: Asked,
+    pass: &Arc<Pass>,
+    refusals: Weak<()>,
 ) -> Option<()> {
     let unless_reset = |context: &mut Context| {
         // A request that is refused at once need not send its body.
@@ -179,6 +235,13 @@ async fn reply_to<B: Body<Error = Error, Data: Default> + Unpin>(
         reply = reply => reply.into_parts(),
         _ = poll_fn(unless_reset) => return None,
     };
+    let is_refusal = pass.claim().is_none();
+    if is_refusal && refusals.strong_count() > MAX_UNREAD_REFUSALS {
+        respond.send_reset(Reason::REFUSED_STREAM);
+        return None;
+    }
+    let refusal = is_refusal.then(|| refusals.upgrade()).flatten();
+    let hold = |data| Held { data, _counted: (Some(pass.clone()), refusal.clone()) };
     let fields = &mut head.headers;
     fields.remove(TRANSFER_ENCODING);
     if adds_date && !fields.contains_key(DATE) {
@@ -192,7 +255,9 @@ async fn reply_to<B: Body<Error = Error, Data: Default> + Unpin>(
     let is_whole = is_head || has_none || body.is_end_stream();
     match respond.send_response(Response::from_parts(head, ()), is_whole) {
         Ok(_) if is_whole => {}
-        Ok(stream) => http2::send(body, stream, Default::default()).await?,
+        Ok(stream) => {
+            http2::send(body.map_frame(|it| it.map_data(hold)), stream, Weak::new()).await?;
+        }
         Err(_) => respond.send_reset(Reason::INTERNAL_ERROR),
     }
     Some(())
@@ -205,7 +270,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Caller<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if self.first.is_empty() {
-            return Pin::new(&mut self.stream).poll_read(context, buffer);
+            return match &mut *self {
+                Self { stream, throttle: Some(it), .. } => it.poll_read(stream, context, buffer),
+                Self { stream, .. } => Pin::new(stream).poll_read(context, buffer),
+            };
         }
         let count = self.first.remaining().min(buffer.remaining());
         buffer.put_slice(&self.first.split_to(count));

@@ -14,7 +14,10 @@ use tokio::{
     time::{Instant, Interval, MissedTickBehavior, interval_at},
 };
 
-use crate::socket::{poll_write_joined, tcp_info};
+use crate::{
+    gate::Throttle,
+    socket::{poll_write_joined, tcp_info},
+};
 
 /// How long a host may leave packets unacknowledged.
 const SILENCE_LIMIT: Duration = Duration::from_secs(25);
@@ -24,6 +27,7 @@ const SILENCE_POLL: Duration = Duration::from_secs(5);
 /// to send. `TCP_USER_TIMEOUT` would cover the rest, but also ends one whose peer is merely not reading.
 pub(crate) struct Outbound {
     stream: TcpStream,
+    throttle: Option<Throttle>,
     looks: Interval,
     /// The kernel reports a reset once, so one that a write has met is kept for the reader.
     reset: Option<io::Error>,
@@ -31,10 +35,10 @@ pub(crate) struct Outbound {
 }
 
 impl Outbound {
-    pub fn new(stream: TcpStream) -> Self {
+    pub fn new(stream: TcpStream, throttle: Option<Throttle>) -> Self {
         let mut looks = interval_at(Instant::now() + SILENCE_POLL, SILENCE_POLL);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Self { stream, looks, reset: None, is_read_out: false }
+        Self { stream, throttle, looks, reset: None, is_read_out: false }
     }
 
     pub fn own_port(&self) -> io::Result<u16> {
@@ -84,7 +88,11 @@ impl AsyncRead for Outbound {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let room = buffer.remaining();
-        if Pin::new(&mut self.stream).poll_read(context, buffer)?.is_pending() {
+        let read = match &mut *self {
+            Self { stream, throttle: Some(it), .. } => it.poll_read(stream, context, buffer),
+            Self { stream, .. } => Pin::new(stream).poll_read(context, buffer),
+        };
+        if read?.is_pending() {
             return self.poll_silence(context);
         }
         let is_end = room > 0 && room == buffer.remaining();

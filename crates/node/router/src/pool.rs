@@ -15,6 +15,7 @@ use hyper::client::conn::http1::SendRequest;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
+    gate::Lane,
     tape::Playback,
     trailers::{Trailed, Trailers},
     upstream::MAX_DIALS,
@@ -30,6 +31,7 @@ const MAX_IDLE: usize = 256;
 pub(crate) struct Sender {
     pub requests: SendRequest<Trailed<Playback>>,
     pub trailers: Trailers,
+    pub lane: Lane,
     pub own_port: u16,
     /// Where its connection is driven.
     pub thread: ThreadId,

@@ -19,6 +19,7 @@ use tailbound_transport::clock;
 
 use crate::{
     coding::Gunzip,
+    gate::Pass,
     http::{Call, GRPC_ESCAPED, GRPC_TIMEOUT, has_failed_grpc, is_grpc},
     http2,
     service::Chosen,
@@ -43,6 +44,7 @@ pub(crate) struct Relayed {
     body: Download,
     lease: Option<Lease>,
     chosen: Chosen,
+    pass: Arc<Pass>,
     pub gunzip: Option<Box<Gunzip>>,
     /// Present in a gRPC answer.
     messages: Option<Messages>,
@@ -113,7 +115,7 @@ impl Relayed {
             Owed::Rest { paused: None }
         };
         let messages = is_grpc.then(Messages::default);
-        Self { body, lease, chosen, gunzip: None, messages, timeout, owed }
+        Self { body, lease, chosen, pass: call.pass.clone(), gunzip: None, messages, timeout, owed }
     }
 
     /// It cannot be passed on.
@@ -202,6 +204,7 @@ impl Body for Relayed {
 impl Drop for Relayed {
     fn drop(&mut self) {
         match &self.owed {
+            _ if self.pass.is_cut() => self.chosen.is_cut = true,
             Owed::Message { call, since } => {
                 self.chosen.add_wait(call.replicas_clock().since(*since));
                 self.chosen.is_abandoned = true;

@@ -1,14 +1,21 @@
 //! One called job: its balancer, its meter, and the connections to its replicas.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use http::HeaderValue;
 use parking_lot::Mutex;
 use tailbound_model::{Protocol, SpanFilter, SpanKind, TaskId};
 use tailbound_requests::{Patterns, Verdict, is_call_expired};
 use tailbound_routing::{
-    Attempt, Balancer, Candidate, Counting, Ending, Meter, Policy, RouterReport, Ticket, Wait,
-    Warning,
+    Attempt, Balancer, Candidate, Claim, ClientKey, Counting, Ending, Meter, Policy, RouterReport,
+    Ticket, Wait, Warning,
 };
 use tailbound_transport::clock;
 use tailbound_wire::Callee;
@@ -42,6 +49,10 @@ impl Manner {
 
 pub(crate) struct Service {
     pub to: Destination,
+    /// Tells it from the proxy's other services.
+    number: u64,
+    /// Whether it has a part of the proxy's reserve.
+    pub is_guaranteed: AtomicBool,
     manner: watch::Sender<Option<Arc<Manner>>>,
     balancer: Mutex<Balancer<Arc<Upstream>>>,
     pub meter: Mutex<Meter>,
@@ -54,7 +65,16 @@ impl Service {
         let meter = Mutex::new(Meter::new(now_and_second().1, to.priority.is_some()));
         Arc::new_cyclic(|this| {
             let lookout = Lookout::start(this.clone());
-            Self { to, manner: watch::Sender::new(None), balancer, meter, lookout }
+            let (number, is_guaranteed) = (rand::random(), AtomicBool::new(false));
+            Self {
+                to,
+                number,
+                is_guaranteed,
+                manner: watch::Sender::new(None),
+                balancer,
+                meter,
+                lookout,
+            }
         })
     }
 
@@ -95,10 +115,18 @@ impl Service {
         described.expect("the sender lives as long as the service")
     }
 
-    /// Counts a request that was turned away before any replica was tried.
-    pub fn count_refusal(&self, method: &str, path: &str) {
+    pub fn claim(&self, client: Option<ClientKey>) -> Claim {
+        Claim { job: self.number, is_guaranteed: self.is_guaranteed.load(Relaxed), client }
+    }
+
+    /// Counts a request with this method and path, or else a connection, that had no place.
+    pub fn count_refusal(&self, request: Option<(&str, &str)>) {
         let Some(manner) = self.manner.borrow().clone() else { return };
-        let counting = manner.counting(method, path);
+        let counting = match request {
+            Some((method, path)) => manner.counting(method, path),
+            None if manner.protocol == Protocol::Tcp => Counting::Connection,
+            None => Counting::Request,
+        };
         let wait = Wait { counting, took: Duration::ZERO, round_trip: Duration::ZERO };
         self.meter.lock().handle_failure(clock::now(), wait, false);
     }
@@ -134,6 +162,7 @@ impl Service {
             request_took: None,
             is_abandoned: false,
             has_expired: false,
+            is_cut: false,
         })
     }
 
@@ -176,6 +205,8 @@ pub(crate) struct Chosen {
     /// Whether the replica ended it, unanswered, at the caller's own deadline. That is no miss of its
     /// promise, but another replica may be in time.
     pub has_expired: bool,
+    /// Whether the proxy ended the answer to make room, which is no fault of the replica.
+    pub is_cut: bool,
 }
 
 impl Chosen {
@@ -240,6 +271,7 @@ impl Drop for Chosen {
             None => meter.handle_unanswered_end(now, ticket, wait(now.since(ticket.sent)), ending),
         }
         match self.request_took {
+            Some(took) if self.is_cut => meter.handle_request(now, wait(took), true),
             Some(took) if is_abandoned => meter.handle_abandoned(now, wait(took)),
             Some(took) => meter.handle_request(now, wait(took), failed),
             None => {}

@@ -17,6 +17,8 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use crate::gate::Seat;
+
 /// How long a peer may go on sending after it has had everything.
 const LINGER_LIMIT: Duration = Duration::from_secs(5);
 /// How many connections may linger at a time. Each keeps a descriptor that no place accounts for.
@@ -31,13 +33,20 @@ pub(crate) struct Brittle {
     stream: TcpStream,
     is_shut_down: bool,
     has_peer_ended: bool,
+    _place: Option<Seat>,
 }
 
 impl Brittle {
     pub fn new(stream: TcpStream) -> Self {
-        let mut this = Self { stream, is_shut_down: false, has_peer_ended: false };
+        let mut this = Self { stream, is_shut_down: false, has_peer_ended: false, _place: None };
         this.reset_at_close();
         this
+    }
+
+    /// It keeps the place for as long as it is open, even after it has left HTTP.
+    pub fn holding(mut self, place: Seat) -> Self {
+        self._place = Some(place);
+        self
     }
 
     pub fn reset_at_close(&mut self) {

@@ -6,31 +6,40 @@ use std::{
     mem::MaybeUninit,
     net::Ipv4Addr,
     os::fd::OwnedFd,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use tailbound_routing::Jobs;
+use tailbound_wire::Callee;
 use tokio::io::unix::AsyncFd;
 
-use crate::{Folder, service::Service};
+use crate::{Destination, Folder, gate::Gate, service::Service};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Whether a service has a part of the proxy's reserve.
+pub(crate) type IsGuaranteed = fn(&Destination, &Callee) -> bool;
+
 pub(crate) struct Table {
     pub folder: Folder,
+    pub gate: Arc<Gate>,
+    is_guaranteed: IsGuaranteed,
+    jobs: Mutex<Jobs>,
     changes: AsyncFd<OwnedFd>,
     services: RwLock<HashMap<Ipv4Addr, Arc<Service>>>,
 }
 
 impl Table {
-    pub fn load(folder: Folder) -> io::Result<Self> {
+    pub fn load(folder: Folder, gate: Arc<Gate>, is_guaranteed: IsGuaranteed) -> io::Result<Self> {
         let changes = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
         inotify::add_watch(&changes, folder.services(), WatchFlags::MOVED_TO | WatchFlags::DELETE)?;
         // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
         let changes = unsafe { AsyncFd::register(changes) }?;
-        let table = Self { folder, changes, services: RwLock::default() };
+        let (jobs, services) = Default::default();
+        let table = Self { folder, gate, is_guaranteed, jobs, changes, services };
         table.folder.addresses()?.into_iter().for_each(|address| table.reload(address));
         Ok(table)
     }
@@ -86,11 +95,17 @@ impl Table {
     fn reload(&self, address: Ipv4Addr) {
         // Held while the file is read, so that an older text never replaces a newer one.
         let mut services = self.services.write();
+        self.count(services.get(&address), -1);
         match self.folder.entry(address) {
             Ok(entry) => {
                 let kept = services.remove(&address).filter(|it| it.to == entry.to);
                 let service = kept.unwrap_or_else(|| Service::new(entry.to));
-                entry.callee.into_iter().for_each(|callee| service.update(callee));
+                if let Some(callee) = entry.callee {
+                    service
+                        .is_guaranteed
+                        .store((self.is_guaranteed)(&service.to, &callee), Relaxed);
+                    service.update(callee);
+                }
                 services.insert(address, service);
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -98,5 +113,15 @@ impl Table {
             }
             Err(error) => tracing::warn!(%address, %error, "keeping a service's last endpoints"),
         }
+        self.count(services.get(&address), 1);
+        self.gate.set_jobs(*self.jobs.lock());
+    }
+
+    fn count(&self, service: Option<&Arc<Service>>, step: isize) {
+        let (Some(service), Jobs { guaranteed, others }) = (service, &mut *self.jobs.lock()) else {
+            return;
+        };
+        let class = if service.is_guaranteed.load(Relaxed) { guaranteed } else { others };
+        *class = class.strict_add_signed(step);
     }
 }

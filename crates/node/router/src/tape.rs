@@ -12,7 +12,7 @@ use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 
-use crate::{front::Exchange, inbound::Upload};
+use crate::{front::Exchange, gate::Pass, inbound::Upload};
 
 /// The largest body that is kept for another attempt.
 pub(crate) const REPLAY_BYTES: usize = 64 << 10;
@@ -25,6 +25,7 @@ struct Reel {
     source: Upload,
     /// Told when the caller keeps a gateway waiting.
     exchange: Option<Arc<Exchange>>,
+    pass: Arc<Pass>,
     size: SizeHint,
     frames: VecDeque<Frame<Bytes>>,
     /// How much more may be kept.
@@ -44,13 +45,19 @@ struct Reel {
 pub(crate) struct Tape(Option<Arc<Mutex<Reel>>>);
 
 impl Tape {
-    pub fn new(source: Upload, may_replay: bool, exchange: Option<Arc<Exchange>>) -> Self {
+    pub fn new(
+        source: Upload,
+        may_replay: bool,
+        exchange: Option<Arc<Exchange>>,
+        pass: &Arc<Pass>,
+    ) -> Self {
         let size = source.size_hint();
         let fits = may_replay && size.lower() <= REPLAY_BYTES as u64;
         Self((!source.is_end_stream()).then(|| {
             Arc::new(Mutex::new(Reel {
                 source,
                 exchange,
+                pass: pass.clone(),
                 size,
                 frames: VecDeque::new(),
                 room: if fits { REPLAY_BYTES + 64 * FRAME_BYTES } else { 0 },
@@ -142,6 +149,7 @@ impl Body for Playback {
             Poll::Ready(_) => *held_back += since.take().map_or(Duration::ZERO, |it| it.elapsed()),
         }
         let next = ready!(polled);
+        reel.pass.set_stalled(false);
         reel.waiting.drain(..).filter(|it| !it.will_wake(context.waker())).for_each(Waker::wake);
         reel.has_failed = matches!(next, Some(Err(_)));
         reel.has_ended = next.is_none() || reel.source.is_end_stream();

@@ -30,6 +30,10 @@ impl Errand for Dial {
         Duration::ZERO
     }
 
+    fn is_cut(&self) -> bool {
+        false
+    }
+
     async fn connect(&self, to: &Chosen) -> io::Result<TcpStream> {
         to.upstream.dial().await
     }

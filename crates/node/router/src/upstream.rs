@@ -28,7 +28,9 @@ use tokio::{
 use crate::{
     Destination, folder,
     forward::CONNECT_LIMIT,
+    gate::{Lane, Pass, Throttle},
     http2,
+    inflow::Inflow,
     outbound::Outbound,
     ownership,
     pool::{FRESH, Pool, Sender},
@@ -65,7 +67,7 @@ pub(crate) enum Unanswered {
 }
 
 /// An answer's body.
-pub(crate) type Download = Either<Incoming, http2::Inflow>;
+pub(crate) type Download = Either<Incoming, Inflow>;
 
 /// A connection, for the length of one request.
 pub(crate) enum Lease {
@@ -89,9 +91,11 @@ impl Lease {
     pub async fn send(
         &mut self,
         request: Request<Playback>,
+        pass: &Arc<Pass>,
     ) -> Result<Response<Download>, Unanswered> {
         match self {
             Self::One(sender) => {
+                sender.lane.give_to(pass);
                 let request = request.map(|body| Trailed::new(body, Some(sender.trailers.clone())));
                 match sender.requests.try_send_request(request).await {
                     Ok(answer) => {
@@ -105,7 +109,7 @@ impl Lease {
                     ))),
                 }
             }
-            Self::Two { shared, .. } => Ok(shared.send(request).await?.map(Either::Right)),
+            Self::Two { shared, .. } => Ok(shared.send(request, pass).await?.map(Either::Right)),
         }
     }
 }
@@ -239,14 +243,22 @@ impl Upstream {
     }
 
     async fn open_http1(&self) -> io::Result<Sender> {
-        let (stream, mut builder) = (Outbound::new(self.dial().await?), http1::Builder::new());
+        let (lane, mut builder) = (Lane::default(), http1::Builder::new());
+        let stream = Outbound::new(self.dial().await?, Some(Throttle::new(lane.clone())));
         let own_port = stream.own_port()?;
         builder.max_buf_size(BUFFER_BYTES).max_headers(MAX_HEADERS);
         let (trailers, stream) = Trailers::on(stream);
         let (requests, connection) =
             builder.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
         tokio::spawn(connection.with_upgrades());
-        Ok(Sender { requests, trailers, own_port, thread: std::thread::current().id(), answers: 0 })
+        Ok(Sender {
+            requests,
+            trailers,
+            lane,
+            own_port,
+            thread: std::thread::current().id(),
+            answers: 0,
+        })
     }
 
     /// A request whose body could use up the window of a whole connection gets one to itself.
@@ -265,7 +277,7 @@ impl Upstream {
         if let Some(roomy) = shared.iter().find(will_do) {
             return Ok(lease(roomy));
         }
-        let stream = Outbound::new(Box::pin(self.dial()).await?);
+        let stream = Outbound::new(Box::pin(self.dial()).await?, None);
         let (connection, driver) =
             Box::pin(http2::Connection::open(stream.own_port()?, stream)).await?;
         tokio::spawn(async move { drop(driver.await) });

@@ -19,14 +19,18 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
-    Folder, Threads, forward::CONNECT_LIMIT, http, peers, reports, socket::Brittle, table::Table,
-    tcp,
+    Folder, Threads, forward::CONNECT_LIMIT, gate::Gate, http, peers, reports, socket::Brittle,
+    table::Table, tcp,
 };
 
 /// Calls wait here while no worker runs. The kernel lowers it to `somaxconn`.
 pub(crate) const BACKLOG: i32 = 65_535;
 /// How long to wait for a descriptor to come free.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// The most requests in progress. Those over HTTP/2 need no descriptor, so this bounds their memory.
+const MAX_REQUESTS: usize = 30_000;
+/// For every so many places for connections there is a spare one, in which a caller is told that it has none.
+const PLACES_PER_SPARE: usize = 8;
 
 /// A router's two sockets, which have the same port number.
 #[derive(Debug)]
@@ -106,12 +110,16 @@ pub async fn serve(
     threads: Threads,
     retire: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let (table, shift) = (Arc::new(Table::load(folder.clone())?), Shift::default());
+    // A third of the descriptors leaves each caller a connection to a replica, and some to spare.
+    let places = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into()) as usize / 3;
+    let table =
+        Table::load(folder.clone(), Gate::new(places, MAX_REQUESTS), |to, _| !to.is_best_effort)?;
+    let (table, shift) = (Arc::new(table), Shift::default());
     let calls = TcpListener::from_std(sockets.calls)?;
     let questions = UdpSocket::from_std(sockets.questions)?;
     let work = async {
         tokio::select! {
-            () = accept(calls, threads, &table, &shift) => {}
+            () = accept(calls, places, threads, &table, &shift) => {}
             () = peers::answer(questions, folder) => {}
             () = retire => {}
         }
@@ -123,16 +131,20 @@ pub async fn serve(
     }
 }
 
-/// Callers get a third of the descriptors, which leaves each a connection to a replica and a spare.
-/// Further ones wait at the socket. Best-effort callers get three quarters of those places, and further
-/// ones are reset, since they could not wait without holding up the others.
-async fn accept(calls: TcpListener, threads: Threads, table: &Arc<Table>, shift: &Shift) {
-    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
-    let [places, lent] = [3, 4].map(|part| Arc::new(Semaphore::new(descriptors as usize / part)));
-    while let Ok(place) = places.clone().acquire_owned().await {
+async fn accept(
+    calls: TcpListener,
+    places: usize,
+    threads: Threads,
+    table: &Arc<Table>,
+    shift: &Shift,
+) {
+    let spares = places / PLACES_PER_SPARE;
+    // Callers that no thread has got to yet count too, so that a burst waits at the socket.
+    let [open, spares] = [places + 2 * spares, spares].map(|it| Arc::new(Semaphore::new(it)));
+    while let Ok(place) = open.clone().acquire_owned().await {
         let Ok(caller) = next_caller(&calls).await.0.into_std() else { continue };
         let (call, thread) =
-            (take_call(caller, table.clone(), shift.clone(), lent.clone()), threads.emptiest());
+            (take_call(caller, table.clone(), shift.clone(), spares.clone()), threads.emptiest());
         let held = (place, thread.clone());
         shift.connections.spawn_on(call.map(|()| drop(held)), &thread);
     }
@@ -150,16 +162,26 @@ pub(crate) async fn next_caller(listener: &TcpListener) -> (TcpStream, SocketAdd
     }
 }
 
-async fn take_call(caller: net::TcpStream, table: Arc<Table>, shift: Shift, lent: Arc<Semaphore>) {
+async fn take_call(
+    caller: net::TcpStream,
+    table: Arc<Table>,
+    shift: Shift,
+    spares: Arc<Semaphore>,
+) {
     let Ok(caller) = TcpStream::from_std(caller) else { return };
     let dialled = caller.set_nodelay(true).and_then(|()| caller.local_addr());
     let Ok(SocketAddr::V4(dialled)) = dialled else { return };
     let caller = Brittle::new(caller);
     let Some(service) = table.service(*dialled.ip()) else { return };
-    let Ok(_place) = lent.try_acquire_many(service.to.is_best_effort.into()) else { return };
+    let place = table.gate.connections.take(service.claim(None));
+    let Ok(_spare) = spares.try_acquire_many(place.is_err().into()) else {
+        return service.count_refusal(None);
+    };
     let Ok(manner) = timeout(CONNECT_LIMIT, service.manner()).await else { return };
-    match manner.protocol {
-        Protocol::Tcp => tcp::serve(service, caller).await,
-        Protocol::Http | Protocol::Grpc => http::serve(service, caller, shift).await,
+    match (manner.protocol, place) {
+        (Protocol::Tcp, Ok(place)) => tcp::serve(service, caller.holding(place)).await,
+        (Protocol::Tcp, Err(_)) => service.count_refusal(None),
+        (_, Ok(place)) => http::serve(service, caller.holding(place), &table.gate, shift).await,
+        (_, Err(refusal)) => http::turn_away(&service, caller, refusal).await,
     }
 }

@@ -1,6 +1,6 @@
 //! Checks the head of a request from outside, and says in it who sent the request.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use http::{
     HeaderMap, HeaderName, HeaderValue, StatusCode, Uri, Version,
@@ -8,6 +8,8 @@ use http::{
     request::Parts,
     uri::Authority,
 };
+use ipnet::IpNet;
+use tailbound_routing::ClientKey;
 
 use crate::headers::{has_dot_segments, words};
 
@@ -88,6 +90,13 @@ fn is_forwarding(name: &str) -> bool {
     ["forwarded", "x-forwarded", "x-real-ip"].into_iter().any(begins)
 }
 
+/// The value of one name in an element of `Forwarded`.
+fn parameter<'a>(element: &'a str, wanted: &str) -> Option<&'a str> {
+    let mut pairs = element.split(';').filter_map(|pair| pair.split_once('='));
+    let (_, value) = pairs.find(|(name, _)| name.trim().eq_ignore_ascii_case(wanted))?;
+    Some(value.trim().trim_matches('"'))
+}
+
 /// Who is at the other end of a connection.
 pub(super) struct Client {
     pub address: IpAddr,
@@ -98,15 +107,29 @@ pub(super) struct Client {
 }
 
 impl Client {
+    /// Whose share the request draws on: the last address in its way here that is no `trusted` proxy's.
+    pub fn key(&self, headers: &HeaderMap, trusted: &[IpNet]) -> ClientKey {
+        if !self.is_trusted {
+            return self.address.into();
+        }
+        let mut hops = Vec::from_iter(words(headers, FOR));
+        if hops.is_empty() {
+            hops.extend(
+                words(headers, FORWARDED).map(|it| parameter(it, "for").unwrap_or_default()),
+            );
+        }
+        let address = |hop: &str| {
+            let bare = hop.trim_matches(['[', ']']).parse::<IpAddr>().ok();
+            Some(bare.or_else(|| Some(hop.parse::<SocketAddr>().ok()?.ip()))?.to_canonical())
+        };
+        let mut nearest_first = hops.into_iter().rev().map_while(address);
+        let stranger = nearest_first.find(|it| !trusted.iter().any(|net| net.contains(it)));
+        stranger.unwrap_or(self.address).into()
+    }
+
     /// Whether the request left its first sender over TLS.
     pub fn is_secure(&self, headers: &HeaderMap) -> bool {
-        let forwarded = || {
-            let mut pairs = words(headers, FORWARDED).last()?.split(';');
-            let (_, scheme) = pairs.find_map(|pair| {
-                pair.split_once('=').filter(|(name, _)| name.trim().eq_ignore_ascii_case("proto"))
-            })?;
-            Some(scheme.trim().trim_matches('"'))
-        };
+        let forwarded = || parameter(words(headers, FORWARDED).last()?, "proto");
         match self.is_trusted.then(|| words(headers, PROTO).last().or_else(forwarded)).flatten() {
             Some(scheme) => ["https", "wss"].iter().any(|it| scheme.eq_ignore_ascii_case(it)),
             None => self.server_name.is_some(),

@@ -28,11 +28,11 @@ use rustls::{
 };
 use socket2::{SockRef, TcpKeepalive};
 use tailbound_model::UnixMillis;
+use tailbound_routing::ClientKey;
 use tailbound_transport::crowd::{Connection, Connections};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::Semaphore,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -46,6 +46,7 @@ use self::{
 };
 use crate::{
     Folder,
+    gate::Gate,
     inbound::{Caller, Terms},
     reports,
     socket::Brittle,
@@ -53,8 +54,15 @@ use crate::{
     worker::{BACKLOG, Shift, next_caller},
 };
 
-const TERMS: Terms =
-    Terms { buffer_bytes: MAX_HEAD_BYTES, streams: 1000, cancelled: 1000, adds_date: true };
+const TERMS: Terms = Terms {
+    buffer_bytes: MAX_HEAD_BYTES,
+    streams: 1000,
+    cancelled: 250,
+    frame_bytes: 512 << 10,
+    adds_date: true,
+};
+/// The kernel would take megabytes of an answer that its client does not read.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// How long a stopping gateway waits for its open requests.
 const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 /// A close could cross a request, so for this long it says `Connection: close` in its answers instead.
@@ -98,7 +106,6 @@ pub struct Front {
     routes: Arc<Current>,
     tls: TlsAcceptor,
     connections: Arc<Connections>,
-    requests: Arc<Semaphore>,
     shift: Shift,
     answers: [AtomicU64; 5],
 }
@@ -107,7 +114,8 @@ pub struct Front {
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    // Each connection inherits these two.
+    // Each connection inherits these.
+    SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
     socket.bind(address)?;
@@ -125,11 +133,12 @@ impl Front {
         tls.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
         tls.ticketer = ring::Ticketer::new()?;
         Ok(Arc::new(Self {
-            table: Table::load(folder)?,
+            table: Table::load(folder, Gate::new(0, settings.max_connections), |_, it| {
+                it.target.is_some()
+            })?,
             routes,
             tls: Arc::new(tls).into(),
             connections: Connections::new(settings.max_connections),
-            requests: Arc::new(Semaphore::new(settings.max_connections)),
             shift: Shift::default(),
             answers: Default::default(),
             settings,
@@ -180,8 +189,9 @@ impl Front {
     async fn accept(self: &Arc<Self>, listener: TcpListener, is_tls: bool) {
         loop {
             let (stream, from) = next_caller(&listener).await;
+            let admitted = self.connections.try_admit(ClientKey::from(from.ip()).0);
             // A failure leaves the other listener, or the next client, the room that was made.
-            if let Ok(Some(place)) = timeout(LOOK_INTERVAL, self.connections.try_admit()).await {
+            if let Ok(Some(place)) = timeout(LOOK_INTERVAL, admitted).await {
                 self.shift.spawn(self.clone().greet(stream, from, place, is_tls));
             }
         }
@@ -217,11 +227,12 @@ impl Front {
         client: Client,
         place: Arc<Connection>,
     ) {
-        let (visit, client) = (Visit::new(place, socket), Arc::new(client));
+        let (visit, client) =
+            (Visit::new(place, socket, self.table.gate.requests.clone()), Arc::new(client));
         let reader = visit.clone();
         let stream = InspectReader::new(stream, move |bytes: &[u8]| reader.note_read(bytes));
-        let answer = |request| {
-            let begun = visit.begin(self.requests.clone().try_acquire_owned().ok());
+        let answer = |request, pass| {
+            let begun = visit.begin(pass);
             let (front, client) = (self.clone(), client.clone());
             async move { front.answer(&client, request, begun).await }
         };

@@ -11,11 +11,15 @@ use std::{
 use bytes::{Buf, Bytes};
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
+use tailbound_routing::Claim;
 use tailbound_transport::crowd::{Busy, Connection};
-use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+use tokio::time::Instant;
 
 use super::head::MAX_HEAD_BYTES;
-use crate::socket::{owes_bytes, tcp_info};
+use crate::{
+    gate::{Pass, Seat, Seats},
+    socket::{owes_bytes, tcp_info},
+};
 
 /// For the TLS handshake, and again for the head of the first request.
 pub(super) const GREETING_LIMIT: Duration = Duration::from_secs(10);
@@ -32,6 +36,7 @@ pub(super) struct Visit {
     pub place: Arc<Connection>,
     /// Open for as long as [`Self::look`] is called.
     socket: RawFd,
+    requests: Seats,
     state: Mutex<State>,
     /// Each [`Unwritten`] holds a reference.
     unwritten: Arc<()>,
@@ -51,6 +56,10 @@ struct State {
     taken: u64,
     /// Whether an answer has been handed over whole. Its end may wait in our buffers for long after.
     has_answered: bool,
+    /// The last request that had a place.
+    last: Option<(Claim, Weak<Pass>)>,
+    /// Another place for that request, while the client reads what is left of it in the kernel.
+    tail: Option<Seat>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,19 +73,31 @@ pub(super) enum Verdict {
 }
 
 impl Visit {
-    pub fn new(place: Arc<Connection>, socket: RawFd) -> Arc<Self> {
-        let (open, busy, head, is_tunnel, is_http2, taken, has_answered) = Default::default();
+    pub fn new(place: Arc<Connection>, socket: RawFd, requests: Seats) -> Arc<Self> {
+        let (open, busy, head, is_tunnel, is_http2, taken, has_answered, last, tail) =
+            Default::default();
         let due = Instant::now() + GREETING_LIMIT;
-        let state =
-            Mutex::new(State { open, busy, due, head, is_tunnel, is_http2, taken, has_answered });
-        Arc::new(Self { place, socket, state, unwritten: Arc::default() })
+        let state = Mutex::new(State {
+            open,
+            busy,
+            due,
+            head,
+            is_tunnel,
+            is_http2,
+            taken,
+            has_answered,
+            last,
+            tail,
+        });
+        Arc::new(Self { place, socket, requests, state, unwritten: Arc::default() })
     }
 
     /// Also returns the bytes of the request's head, unless the client sent it early.
-    pub fn begin(self: &Arc<Self>, room: Option<OwnedSemaphorePermit>) -> (Arc<Exchange>, Vec<u8>) {
+    pub fn begin(self: &Arc<Self>, pass: Arc<Pass>) -> (Arc<Exchange>, Vec<u8>) {
         let (upload, download) = Default::default();
-        let exchange = Arc::new(Exchange { visit: self.clone(), upload, download, room });
+        let exchange = Arc::new(Exchange { visit: self.clone(), upload, download, pass });
         let mut state = self.state.lock();
+        state.tail = None;
         state.open.push(Arc::downgrade(&exchange));
         state.busy.get_or_insert_with(|| self.place.busy());
         (exchange, std::mem::take(&mut state.head))
@@ -88,18 +109,21 @@ impl Visit {
         if self.has_read_a_part() {
             open.iter().filter_map(Weak::upgrade).for_each(|it| it.download.start_over());
         }
-        let waits = open
-            .iter()
-            .filter_map(Weak::upgrade)
-            .map(|it| it.upload.waited().max(it.download.waited()));
-        let waits = Vec::from_iter(waits);
+        let waits = Vec::from_iter(open.iter().filter_map(Weak::upgrade).map(|it| {
+            let waited = it.upload.waited().max(it.download.waited());
+            it.pass.set_stalled(waited >= LOOK_INTERVAL);
+            waited
+        }));
         let mut state = self.state.lock();
         let is_reading = (state.has_answered || !state.open.is_empty()) && self.holds_bytes();
         let is_busy = match waits.iter().min() {
             Some(least) => *least < LOOK_INTERVAL,
             // `due` was set at the answer's end, or when the client last read a part.
             None if state.open.is_empty() => {
-                is_reading && Instant::now() + IDLE_LIMIT < state.due + LOOK_INTERVAL
+                let tail = state.tail.take();
+                is_reading
+                    && Instant::now() + IDLE_LIMIT < state.due + LOOK_INTERVAL
+                    && self.seat_tail(&mut state, tail)
             }
             None => true,
         };
@@ -124,6 +148,15 @@ impl Visit {
             (false, true) => Verdict::Finish,
             (false, false) => Verdict::Stay,
         }
+    }
+
+    /// A busy connection never makes way, so it must be within some job's and client's share.
+    fn seat_tail(&self, state: &mut State, held: Option<Seat>) -> bool {
+        let Some((claim, pass)) = &state.last else { return false };
+        if pass.strong_count() == 0 {
+            state.tail = held.or_else(|| self.requests.take(*claim).ok());
+        }
+        pass.strong_count() > 0 || state.tail.is_some()
     }
 
     /// Whether a reset would now cost the client bytes, which wait in the kernel or in hyper.
@@ -184,8 +217,7 @@ pub(crate) struct Exchange {
     visit: Arc<Visit>,
     pub upload: Wait,
     download: Wait,
-    /// Absent if the gateway has too many requests.
-    pub(super) room: Option<OwnedSemaphorePermit>,
+    pub(super) pass: Arc<Pass>,
 }
 
 impl Drop for Exchange {
@@ -193,6 +225,7 @@ impl Drop for Exchange {
         let mut state = self.visit.state.lock();
         state.open.retain(|it| it.strong_count() > 0);
         state.has_answered = true;
+        state.last = self.pass.claim().map(|claim| (claim, Arc::downgrade(&self.pass)));
         if state.open.is_empty() && !state.is_tunnel {
             (state.busy, state.due) = (None, Instant::now() + IDLE_LIMIT);
         }
@@ -222,7 +255,7 @@ impl Wait {
 #[derive(Default)]
 pub(super) struct Unwritten {
     bytes: Bytes,
-    _counted: Option<Arc<()>>,
+    _counted: Option<(Arc<()>, Arc<Pass>)>,
 }
 
 impl Buf for Unwritten {
@@ -256,9 +289,12 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Watched<B> {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Unwritten>, B::Error>>> {
         let polled = Pin::new(&mut self.body).poll_frame(context);
+        self.exchange.pass.set_stalled(false);
         self.exchange.download.set_waiting(self.is_timed && polled.is_ready());
-        let count =
-            |bytes| Unwritten { bytes, _counted: Some(self.exchange.visit.unwritten.clone()) };
+        let count = |bytes| Unwritten {
+            bytes,
+            _counted: Some((self.exchange.visit.unwritten.clone(), self.exchange.pass.clone())),
+        };
         polled.map_ok(|frame| frame.map_data(count))
     }
 
@@ -289,13 +325,18 @@ mod tests {
     use tokio::time::advance;
 
     use super::*;
+    use crate::gate::Gate;
 
     #[tokio::test(start_paused = true)]
     async fn a_client_is_not_idle_while_it_reads_the_end_of_an_answer() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (mut gateway, connections) = (listener.accept().unwrap().0, Connections::new(1));
-        let visit = Visit::new(connections.admit().await, gateway.as_raw_fd());
+        let visit = Visit::new(
+            connections.admit().await,
+            gateway.as_raw_fd(),
+            Gate::new(0, 1).requests.clone(),
+        );
         let mut read_a_part = || {
             gateway.write_all(&[0; PART_BYTES as usize]).unwrap();
             client.read_exact(&mut [0; PART_BYTES as usize]).unwrap();
@@ -307,7 +348,7 @@ mod tests {
         read_a_part();
         assert_eq!(visit.look(), Verdict::Idle, "a handshake is no answer");
 
-        drop(visit.begin(None));
+        drop(visit.begin(Pass::new(Default::default())));
         for _ in 0..3 {
             advance(STALL_LIMIT).await;
             read_a_part();

@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use futures::FutureExt;
 use http::{
     HeaderValue, Request, Response, StatusCode, Version,
     header::{CONNECTION, CONTENT_TYPE, LOCATION},
@@ -19,7 +18,7 @@ use super::{
 };
 use crate::{
     forward::CONNECT_LIMIT,
-    http::{Reply, close_if_last, handle, is_grpc, refusal},
+    http::{Reply, admit, close_if_last, handle, is_grpc, refusal},
     inbound::Upload,
     service::Service,
     tape::Error,
@@ -63,16 +62,7 @@ impl Front {
         (mut head, body): (Parts, Upload),
         exchange: &Arc<Exchange>,
     ) -> Reply {
-        let found = match exchange.room {
-            Some(_) => self.find(client, host, &head).await,
-            None => {
-                if let Some(Ok(service)) = self.find(client, host, &head).now_or_never() {
-                    service.count_refusal(head.method.as_str(), head.uri.path());
-                }
-                Err((StatusCode::SERVICE_UNAVAILABLE, "the gateway has too many requests"))
-            }
-        };
-        let service = match found {
+        let service = match self.find(client, host, &head) {
             Ok(service) => service,
             Err((status, why)) => {
                 let mut reply = refusal(&head, status, why);
@@ -84,6 +74,14 @@ impl Front {
                 return reply;
             }
         };
+        let (key, pass) =
+            (client.key(&head.headers, &self.settings.trusted_proxies), &exchange.pass);
+        if let Some(refused) = admit(&service, &self.table.gate, Some(key), &head, pass) {
+            return refused;
+        }
+        if timeout(CONNECT_LIMIT, service.manner()).await.is_err() {
+            return refusal(&head, UNKNOWN.0, UNKNOWN.1);
+        }
         client.sign(&mut head.headers, host);
         // A browser picks HTTP/2 whatever the replica speaks. A gRPC stream may be quiet for hours.
         let is_http2 = head.version == Version::HTTP_2;
@@ -93,10 +91,10 @@ impl Front {
                 head::downgrade(&mut head, !body.is_end_stream());
             }
         }
-        handle(&service, Request::from_parts(head, body), &self.shift).await
+        handle(&service, Request::from_parts(head, body), pass.clone(), &self.shift).await
     }
 
-    async fn find(
+    fn find(
         &self,
         client: &Client,
         host: &Authority,
@@ -123,9 +121,7 @@ impl Front {
             }
             target.address
         };
-        let service = self.table.service(address).ok_or(UNKNOWN)?;
-        timeout(CONNECT_LIMIT, service.manner()).await.map_err(|_| UNKNOWN)?;
-        Ok(service)
+        self.table.service(address).ok_or(UNKNOWN)
     }
 
     /// A client that named no port came through port 80, whatever the gateway's own ports are.

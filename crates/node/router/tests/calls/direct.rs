@@ -48,7 +48,7 @@ async fn answering(answer: impl Into<Bytes>) -> Rig {
     before(rig, 100, &[])
 }
 
-async fn http2(rig: &Rig) -> h2::client::SendRequest<Bytes> {
+pub async fn http2(rig: &Rig) -> h2::client::SendRequest<Bytes> {
     let stream = TcpStream::connect(rig.address).await.unwrap();
     let (client, connection) = h2::client::handshake(stream).await.unwrap();
     tokio::spawn(connection);

@@ -86,7 +86,7 @@ async fn ask(rig: &Rig, line: &str, fields: &str) -> String {
     rig.exchange(&head.replace('\n', "\r\n")).await
 }
 
-async fn begin(rig: &Rig, request: &str) -> TcpStream {
+pub async fn begin(rig: &Rig, request: &str) -> TcpStream {
     let mut stream = TcpStream::connect(rig.address).await.unwrap();
     stream.write_all(request.replace('\n', "\r\n").as_bytes()).await.unwrap();
     stream
@@ -317,7 +317,7 @@ async fn a_grpc_stream_may_go_unread_for_any_time() {
     }
 }
 
-async fn let_15_seconds_pass() {
+pub async fn let_15_seconds_pass() {
     // The gateway fills its buffers meanwhile.
     tokio::time::sleep(Duration::from_millis(50)).await;
     tokio::time::pause();

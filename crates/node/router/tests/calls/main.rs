@@ -1,5 +1,6 @@
 //! A router between real sockets.
 
+mod admission;
 mod damage;
 mod declined;
 mod direct;
