@@ -15,9 +15,12 @@ const GUARANTEED_PART: usize = 4;
 /// Likewise for the other jobs.
 const OTHERS_PART: usize = 16;
 /// A job may borrow this many places for each that stays free.
-const JOB_GREED: usize = 7;
-/// Likewise for a client. One address may be a load balancer's, so it too gets nearly everything.
-const CLIENT_GREED: usize = 15;
+const JOB_GREED: usize = 15;
+/// Likewise for a client, whose places in the job that it asks for count twice. One address may be a load
+/// balancer's, so it too gets nearly everything, and still finds room in a second job.
+const CLIENT_GREED: usize = 14;
+/// Or else one client could put a job over its share, and so shut out that job's other clients.
+const _: () = assert!(CLIENT_GREED < JOB_GREED);
 /// How many other clients' stalled requests a newcomer looks at.
 const MAX_CONSIDERED: usize = 64;
 
@@ -203,7 +206,9 @@ impl<T> Shares<T> {
         let Some(client) = client else { return Ok(own_room == 0) };
         let in_job = self.of_client_in_job.of((job, client));
         let in_pool = if own_room == 0 { self.borrowed_by_client.of(client) } else { 0 };
-        if in_job >= CLIENT_GREED * room || in_pool > 0 && in_pool >= CLIENT_GREED * lendable {
+        if in_job >= CLIENT_GREED * room
+            || in_pool > 0 && in_pool + in_job >= CLIENT_GREED * lendable
+        {
             return Err(Refusal::ClientShare { held: in_job.max(in_pool), total });
         }
         Ok(own_room == 0)

@@ -7,6 +7,7 @@
 //!
 //! It keeps both in its folder, so it serves, and can restart, while the rest of the cluster is away.
 
+mod holder;
 mod sockets;
 mod source;
 
@@ -76,6 +77,10 @@ fn parse_network(text: &str) -> Result<IpNet, &'static str> {
 
 /// Runs a gateway until it gets SIGINT or SIGTERM.
 pub fn run(args: Args) -> Result<ExitCode> {
+    if holder::is_this_process() {
+        holder::hold()?;
+        return Ok(ExitCode::SUCCESS);
+    }
     // SAFETY: a process runs one gateway.
     let mut sockets = unsafe { Inherited::take() }.context("cannot take systemd's sockets")?;
     daemon::raise_file_limit()?;
@@ -95,6 +100,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             http.local_addr()?,
             https.local_addr()?
         );
+        // A gateway that is told to stop is not coming back, so its clients should go elsewhere at once.
+        let stop = async {
+            stop.await;
+            drop(sockets);
+        };
         front.serve(http, https, stop).await?;
         Ok(ExitCode::SUCCESS)
     })

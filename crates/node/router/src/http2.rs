@@ -17,7 +17,7 @@ use std::{
 use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use h2::{Reason, SendStream, client::SendRequest};
-use http::{Request, Response};
+use http::{Request, Response, header::TRANSFER_ENCODING};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -25,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     gate::Pass,
+    headers::strip_hop_by_hop,
     inflow::{Inflow, Windows},
     tape::{Error, Playback},
     upstream::{BUFFER_BYTES, STREAM_WINDOW, Unanswered},
@@ -176,7 +177,12 @@ where
         };
         let data = match next.map(|frame| frame.map(Frame::into_data)) {
             Some(Ok(Ok(data))) => data,
-            Some(Ok(Err(last))) => return stream.send_trailers(last.into_trailers().ok()?).ok(),
+            Some(Ok(Err(last))) => {
+                let mut fields = last.into_trailers().ok()?;
+                strip_hop_by_hop(&mut fields);
+                fields.remove(TRANSFER_ENCODING);
+                return stream.send_trailers(fields).ok();
+            }
             None => return stream.send_data(B::Data::default(), true).ok(),
             Some(Err(error)) => {
                 stream.send_reset(reset_reason(&error).unwrap_or(Reason::INTERNAL_ERROR));

@@ -247,6 +247,10 @@ impl Upstream {
         let stream = Outbound::new(self.dial().await?, Some(Throttle::new(lane.clone())));
         let own_port = stream.own_port()?;
         builder.max_buf_size(BUFFER_BYTES).max_headers(MAX_HEADERS);
+        // Clients take such fields, and a proxy mends them (RFC 9112, sections 5.1 and 5.2).
+        (builder.allow_spaces_after_header_name_in_responses(true))
+            .allow_obsolete_multiline_headers_in_responses(true)
+            .ignore_invalid_headers_in_responses(true);
         let (trailers, stream) = Trailers::on(stream);
         let (requests, connection) =
             builder.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;

@@ -1,8 +1,9 @@
 //! Traffic from outside. The tests with TLS and real clients are among the `peers`.
 
 use std::{
-    io::IoSliceMut,
+    io::{IoSliceMut, Read, Write},
     mem::MaybeUninit,
+    net::TcpStream,
     os::{fd::OwnedFd, unix::net::UnixDatagram},
     time::Duration,
 };
@@ -45,6 +46,23 @@ async fn no_request_fails_through_a_deploy_or_the_loss_of_every_other_node() {
     cluster.kill("gateway-1").unwrap();
     cluster.restart("gateway-1").unwrap();
     until_served(&url).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_comes_while_the_gateway_is_dead_is_answered_by_the_next() {
+    let mut cluster = common::start(Config { gateways: 1, ..common::small_config(1) }).await;
+    let address = cluster.node("gateway-1").http.unwrap();
+    let connect = || TcpStream::connect(address);
+    for _ in 0..2 {
+        cluster.kill_child("gateway-1").unwrap();
+        let (mut client, mut answer) = (connect().unwrap(), String::new());
+        client.write_all(b"GET / HTTP/1.0\r\nHost: shop\r\n\r\n").unwrap();
+        cluster.restart_child("gateway-1").unwrap();
+        client.read_to_string(&mut answer).unwrap();
+        assert!(answer.contains("no job exposes"), "{answer}");
+    }
+    cluster.kill_child("gateway-1").unwrap();
+    eventually("clients to be refused", async || connect().err()).await;
 }
 
 /// Takes one socket to keep, as systemd does.

@@ -60,7 +60,7 @@ async fn a_client_behind_a_load_balancer_is_refused_at_its_share_and_the_others_
             refused => break refused,
         }
     };
-    assert!((160..175).contains(&open.len()), "{}", open.len());
+    assert!((170..185).contains(&open.len()), "{}", open.len());
     assert_eq!(refused.status(), StatusCode::SERVICE_UNAVAILABLE);
     assert_eq!(refused.headers()["retry-after"], "1");
     let mut call = request("/", "192.0.2.1");

@@ -186,6 +186,16 @@ async fn answers_that_take_no_body_have_none_over_http2() {
 }
 
 #[tokio::test]
+async fn fields_that_clients_put_up_with_are_mended() {
+    let head = "HTTP/1.1 200 OK\r\nA: 1\r\n 2\r\nB : 3\r\nC D: 4\r\nTransfer-Encoding: chunked";
+    let rig = answering(format!("{head}\r\n\r\n0\r\nConnection: close\r\nSum: 6\r\n\r\n")).await;
+    let caller = rig.caller(true);
+    let (head, body) = caller.send(caller.to("GET", "/"), text("")).await.into_parts();
+    assert_eq!([&head.headers["a"], &head.headers["b"]], ["1 2", "3"]);
+    assert_eq!(body.collect().await.unwrap().trailers().unwrap()["sum"], "6");
+}
+
+#[tokio::test]
 async fn a_transfer_coding_is_undone_for_callers_that_cannot_be_told_of_it() {
     let (plain, mut encoder) =
         ("page ".repeat(99_999), GzEncoder::new(vec![], Compression::fast()));
