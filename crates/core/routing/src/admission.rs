@@ -11,7 +11,7 @@ use std::{
 };
 
 /// The floors of guaranteed jobs are together this part of all places.
-const GUARANTEED_PART: usize = 4;
+const GUARANTEED_PART: usize = 8;
 /// Likewise for the other jobs.
 const OTHERS_PART: usize = 16;
 /// A job may borrow this many places for each that stays free.

@@ -35,7 +35,7 @@ fn a_lone_job_gets_most_places_even_through_one_address() {
         let mut shares = shares(guaranteed, 1 - guaranteed);
         assert!(fill(&mut shares, || claim(job, 1)).len() > TOTAL * 8 / 10);
         assert!(matches!(shares.admit(claim(job, 1)), Err(Refusal::ClientShare { .. })));
-        assert!(fill(&mut shares, crowd(job)).len() > TOTAL / 20);
+        assert!(fill(&mut shares, crowd(job)).len() > TOTAL / 25);
         assert!(matches!(shares.admit(claim(job, 2)), Err(Refusal::JobShare { .. })));
     }
 }
@@ -45,9 +45,9 @@ fn any_number_of_hung_jobs_leaves_guaranteed_ones_their_reserve() {
     let mut shares = shares(50, 30);
     (100..129).for_each(|job| drop(fill(&mut shares, crowd(job))));
     assert_eq!(fill(&mut shares, crowd(129)).len(), shares.floor(false));
-    assert!(fill(&mut shares, crowd(0)).len() > TOTAL / 7);
+    assert!(fill(&mut shares, crowd(0)).len() > TOTAL / 12);
     (1..49).for_each(|job| drop(fill(&mut shares, crowd(job))));
-    assert_eq!(fill(&mut shares, crowd(49)).len(), TOTAL / 4 / 50);
+    assert_eq!(fill(&mut shares, crowd(49)).len(), TOTAL / 8 / 50);
 }
 
 #[test]
