@@ -56,7 +56,7 @@ fn a_client_that_fills_every_job_leaves_room_in_each() {
     jobs.clone().for_each(|job| drop(fill(&mut shares, || claim(job, 1))));
     for job in jobs {
         let places = fill(&mut shares, crowd(job));
-        assert!(places.len() >= 20, "{job}: {}", places.len());
+        assert!(places.len() >= TOTAL / 200, "{job}: {}", places.len());
         places.into_iter().for_each(|it| shares.release(it));
     }
 }

@@ -1,8 +1,8 @@
 //! Holds each request to its share of a proxy's places and memory, as [`Shares`] decides.
 //!
 //! A place comes with small buffers. A request that needs a large one takes that too, from shares of
-//! their own. Without it, an HTTP/1 body goes on in small reads. An HTTP/2 window cannot be taken back,
-//! so a stream that has filled one is cut off.
+//! their own. Without it, a body goes on in small steps. An HTTP/2 window cannot be taken back, so a
+//! stream that has filled one without leave is cut off.
 
 use std::{
     io,
@@ -19,12 +19,12 @@ use tailbound_routing::{Claim, Jobs, Place, Refusal, Shares};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio_util::sync::CancellationToken;
 
-/// How many requests may have large reads. Each may then hold about 512 KiB.
-const LARGE_READERS: usize = 256;
+/// How many requests may have large buffers. Each may then hold about 512 KiB.
+const LARGE_BUFFERS: usize = 256;
 /// How many HTTP/2 windows may be full. Each holds up to 256 KiB.
 const FULL_WINDOWS: usize = 1024;
 /// Just under the size at which hyper begins to grow its buffer.
-const SMALL_READ: usize = 8000;
+pub(crate) const SMALL_READ: usize = 8000;
 
 /// A handle on one kind of place.
 #[derive(Clone)]
@@ -59,19 +59,19 @@ pub(crate) struct Gate {
     /// Only a router knows a connection's job.
     pub connections: Seats,
     pub requests: Seats,
-    large_reads: Seats,
+    large_buffers: Seats,
     full_windows: Seats,
 }
 
 impl Gate {
     pub fn new(connections: usize, requests: usize) -> Arc<Self> {
-        let [connections, requests, large_reads, full_windows] =
-            [connections, requests, LARGE_READERS, FULL_WINDOWS].map(Seats::new);
-        Arc::new(Self { connections, requests, large_reads, full_windows })
+        let [connections, requests, large_buffers, full_windows] =
+            [connections, requests, LARGE_BUFFERS, FULL_WINDOWS].map(Seats::new);
+        Arc::new(Self { connections, requests, large_buffers, full_windows })
     }
 
     pub fn set_jobs(&self, jobs: Jobs) {
-        for seats in [&self.connections, &self.requests, &self.large_reads, &self.full_windows] {
+        for seats in [&self.connections, &self.requests, &self.large_buffers, &self.full_windows] {
             seats.0.lock().set_jobs(jobs);
         }
     }
@@ -82,15 +82,15 @@ pub(crate) struct Pass {
     /// Ends its HTTP/2 stream, or its HTTP/1 connection.
     cut: CancellationToken,
     admitted: OnceLock<(Arc<Gate>, Claim, Seat)>,
-    large_reads: OnceLock<Seat>,
+    large_buffers: OnceLock<Seat>,
     is_stalled: AtomicBool,
 }
 
 impl Pass {
     /// It holds nothing yet.
     pub fn new(cut: CancellationToken) -> Arc<Self> {
-        let (admitted, large_reads, is_stalled) = Default::default();
-        Arc::new(Self { cut, admitted, large_reads, is_stalled })
+        let (admitted, large_buffers, is_stalled) = Default::default();
+        Arc::new(Self { cut, admitted, large_buffers, is_stalled })
     }
 
     pub fn admit(&self, gate: &Arc<Gate>, claim: Claim) -> Result<(), Refusal> {
@@ -130,12 +130,13 @@ impl Pass {
         gate.full_windows.take(*claim).inspect_err(|_| self.cut.cancel()).ok()
     }
 
-    fn may_read_large(&self) -> bool {
+    /// Takes them if it can.
+    pub fn has_large_buffers(&self) -> bool {
         let take = || {
             let (gate, claim, _) = self.admitted.get()?;
-            gate.large_reads.take(*claim).ok().map(|seat| self.large_reads.get_or_init(|| seat))
+            gate.large_buffers.take(*claim).ok().map(|seat| self.large_buffers.get_or_init(|| seat))
         };
-        self.large_reads.get().or_else(take).is_some()
+        self.large_buffers.get().or_else(take).is_some()
     }
 }
 
@@ -169,7 +170,7 @@ impl Throttle {
     ) -> Poll<io::Result<()>> {
         let pass = self.was_full.then(|| self.lane.0.lock().upgrade()).flatten();
         let before = buffer.filled().len();
-        ready!(match pass.is_some_and(|it| it.may_read_large()) {
+        ready!(match pass.is_some_and(|it| it.has_large_buffers()) {
             true => Pin::new(stream).poll_read(context, buffer),
             false => pin!(stream.take(SMALL_READ as u64)).poll_read(context, buffer),
         })?;

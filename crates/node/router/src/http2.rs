@@ -27,6 +27,7 @@ use crate::{
     gate::Pass,
     headers::strip_hop_by_hop,
     inflow::{Inflow, Windows},
+    paced::{Paced, Part},
     tape::{Error, Playback},
     upstream::{BUFFER_BYTES, STREAM_WINDOW, Unanswered},
 };
@@ -43,7 +44,7 @@ pub(crate) const FIRST_WINDOW: u64 = 65_535;
 pub(crate) type Claim = Arc<()>;
 
 pub(crate) struct Connection {
-    sender: SendRequest<Bytes>,
+    sender: SendRequest<Part<Bytes>>,
     pub own_port: u16,
     has_answered: AtomicBool,
     /// Each upload that waits for the replica to read holds a strong reference.
@@ -106,8 +107,13 @@ impl Connection {
             false if self.has_answered.load(Relaxed) => Unanswered::Closed,
             _ => Unanswered::Unwritten(error.to_string()),
         })?;
-        let upload =
-            (!is_whole).then(|| Box::pin(send(body, stream, Arc::downgrade(&self.waiting))));
+        let upload = (!is_whole).then(|| {
+            Box::pin(send(
+                Paced::new(body, pass.clone(), None),
+                stream,
+                Arc::downgrade(&self.waiting),
+            ))
+        });
         // A body that has all come goes out with its head, and needs no task.
         let upload = upload.and_then(|mut rest| {
             let is_sent = rest.as_mut().now_or_never().is_some();

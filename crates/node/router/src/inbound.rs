@@ -19,7 +19,7 @@ use http::{
     HeaderValue, Method, Request, Response, StatusCode,
     header::{CONTENT_LENGTH, DATE, EXPECT, TRANSFER_ENCODING},
 };
-use http_body_util::{BodyExt, Either};
+use http_body_util::Either;
 use hyper::{
     body::{Body, Incoming},
     server::conn::http1,
@@ -33,6 +33,7 @@ use crate::{
     gate::{Lane, Pass, Throttle},
     headers, http2,
     inflow::{Inflow, Windows},
+    paced::{Paced, Part},
     tape::Error,
     trailers::{Trailed, Trailers},
     upstream::{MAX_HEADERS, STREAM_WINDOW},
@@ -107,8 +108,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Caller<S> {
             let trailers = trailers.for_answer_to(&request);
             let pass = Pass::new(cut.clone());
             lane.give_to(&pass);
-            let reply = answer(request.map(Either::Left), pass);
-            reply.map(|it| Ok::<_, Infallible>(it.map(|body| Trailed::new(body, trailers))))
+            let reply = answer(request.map(Either::Left), pass.clone());
+            let wrap = |body| Trailed::new(Paced::new(body, pass, None), trailers);
+            reply.map(|it| Ok::<_, Infallible>(it.map(wrap)))
         });
         let mut connection =
             pin!(builder.serve_connection(TokioIo::new(stream), handler).with_upgrades());
@@ -192,30 +194,9 @@ struct Asked {
     adds_date: bool,
 }
 
-/// Part of an answer, which may wait for the caller's window long after its body has ended.
-#[derive(Default)]
-struct Held<D> {
-    data: D,
-    _counted: (Option<Arc<Pass>>, Option<Arc<()>>),
-}
-
-impl<D: Buf> Buf for Held<D> {
-    fn remaining(&self) -> usize {
-        self.data.remaining()
-    }
-
-    fn chunk(&self) -> &[u8] {
-        self.data.chunk()
-    }
-
-    fn advance(&mut self, count: usize) {
-        self.data.advance(count);
-    }
-}
-
 /// Ends early if the caller resets the stream.
 async fn reply_to<B: Body<Error = Error, Data: Default> + Unpin>(
-    mut respond: SendResponse<Held<B::Data>>,
+    mut respond: SendResponse<Part<B::Data>>,
     reply: impl Future<Output = Response<B>>,
     Asked { mut must_continue, is_head, adds_date }: Asked,
     pass: &Arc<Pass>,
@@ -241,7 +222,6 @@ async fn reply_to<B: Body<Error = Error, Data: Default> + Unpin>(
         return None;
     }
     let refusal = is_refusal.then(|| refusals.upgrade()).flatten();
-    let hold = |data| Held { data, _counted: (Some(pass.clone()), refusal.clone()) };
     let fields = &mut head.headers;
     fields.remove(TRANSFER_ENCODING);
     if adds_date && !fields.contains_key(DATE) {
@@ -256,7 +236,7 @@ async fn reply_to<B: Body<Error = Error, Data: Default> + Unpin>(
     match respond.send_response(Response::from_parts(head, ()), is_whole) {
         Ok(_) if is_whole => {}
         Ok(stream) => {
-            http2::send(body.map_frame(|it| it.map_data(hold)), stream, Weak::new()).await?;
+            http2::send(Paced::new(body, pass.clone(), refusal), stream, Weak::new()).await?;
         }
         Err(_) => respond.send_reset(Reason::INTERNAL_ERROR),
     }

@@ -26,6 +26,7 @@ mod inflow;
 mod lookout;
 mod outbound;
 mod ownership;
+mod paced;
 mod peers;
 mod pool;
 mod relayed;

@@ -16,6 +16,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     gate::Lane,
+    paced::Paced,
     tape::Playback,
     trailers::{Trailed, Trailers},
     upstream::MAX_DIALS,
@@ -29,7 +30,7 @@ const IDLE_LIMIT: Duration = Duration::from_secs(30);
 const MAX_IDLE: usize = 256;
 
 pub(crate) struct Sender {
-    pub requests: SendRequest<Trailed<Playback>>,
+    pub requests: SendRequest<Trailed<Paced<Playback>>>,
     pub trailers: Trailers,
     pub lane: Lane,
     pub own_port: u16,

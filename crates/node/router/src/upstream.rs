@@ -33,6 +33,7 @@ use crate::{
     inflow::Inflow,
     outbound::Outbound,
     ownership,
+    paced::Paced,
     pool::{FRESH, Pool, Sender},
     socket::round_trip,
     tape::Playback,
@@ -96,7 +97,9 @@ impl Lease {
         match self {
             Self::One(sender) => {
                 sender.lane.give_to(pass);
-                let request = request.map(|body| Trailed::new(body, Some(sender.trailers.clone())));
+                let (pass, trailers) = (pass.clone(), Some(sender.trailers.clone()));
+                let request =
+                    request.map(|body| Trailed::new(Paced::new(body, pass, None), trailers));
                 match sender.requests.try_send_request(request).await {
                     Ok(answer) => {
                         sender.answers = sender.answers.saturating_add(1);

@@ -255,7 +255,7 @@ impl Wait {
 #[derive(Default)]
 pub(super) struct Unwritten {
     bytes: Bytes,
-    _counted: Option<(Arc<()>, Arc<Pass>)>,
+    _counted: Option<Arc<()>>,
 }
 
 impl Buf for Unwritten {
@@ -291,10 +291,8 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Watched<B> {
         let polled = Pin::new(&mut self.body).poll_frame(context);
         self.exchange.pass.set_stalled(false);
         self.exchange.download.set_waiting(self.is_timed && polled.is_ready());
-        let count = |bytes| Unwritten {
-            bytes,
-            _counted: Some((self.exchange.visit.unwritten.clone(), self.exchange.pass.clone())),
-        };
+        let count =
+            |bytes| Unwritten { bytes, _counted: Some(self.exchange.visit.unwritten.clone()) };
         polled.map_ok(|frame| frame.map_data(count))
     }
 
