@@ -19,6 +19,9 @@ bodies! {
         /// or outcomes are unknown.
         #[serde(default)]
         pub unread: u64,
+        /// The bounds on the requests that missed its promise, at its hosts or for its callers.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub misses: Option<crate::Misses>,
         /// What timed them.
         pub source: Source,
         /// The share of the replicas' measurements that has arrived, from 0 to 1.

@@ -51,10 +51,12 @@ bodies! {
         pub job: JobKey,
         /// Its latest promise, as a sentence.
         pub promise: String,
-        /// Whether the requests that were counted, taken together, met every target. It is absent
-        /// if that turns on the `unread` ones, or on those that `unreachable_seconds` would have had,
-        /// or if its callers' misses are `diluted`. It is false if its `callers` saw a target missed.
+        /// True if even the most of its `misses` meet every target, and false if the least do not. It is
+        /// absent if the verdict is unknown, or if there were no requests.
         pub kept: Option<bool>,
+        /// How many requests were late or failed, at its hosts or for its callers.
+        #[serde(default)]
+        pub misses: Option<Misses>,
         /// All requests.
         pub requests: u64,
         /// The failed ones.
@@ -64,11 +66,11 @@ bodies! {
         #[serde(default)]
         pub unread: u64,
         /// The seconds in which no request was counted, and no replica was ready on a host that was heard.
-        /// Requests that were sent then are in no count, so every share of good ones is an upper bound.
+        /// Requests that were sent then count only toward the most of its `misses`.
         #[serde(default)]
         pub unreachable_seconds: u64,
-        /// The share that was neither late nor failed, by the target with the least error budget, at
-        /// its hosts or its callers.
+        /// The share that was not seen to be late or to fail, by the target with the least error budget,
+        /// at its hosts or its callers.
         pub good_share: Option<f64>,
         /// That target's error budget: 1 if no request missed, and below 0 if it was overspent.
         pub error_budget_left: Option<f64>,
@@ -93,6 +95,19 @@ bodies! {
         pub callers: Option<CallersReport>,
     }
 
+    /// The bounds on a promise's late or failed requests. They are equal if every request was seen.
+    #[derive(Copy)]
+    pub struct Misses {
+        /// Those that were seen to miss.
+        pub least: u64,
+        /// With those whose ends were not seen, and twice the usual traffic of any unmeasured time.
+        pub most: u64,
+        /// The share of good requests if the most missed, by the target with the least error budget.
+        pub good_share_at_worst: f64,
+        /// That target's error budget then.
+        pub error_budget_left_at_worst: f64,
+    }
+
     /// How one promise fared for its callers.
     pub struct CallersReport {
         /// Each request once, however often it was sent. A plain TCP connection counts as one.
@@ -100,9 +115,10 @@ bodies! {
         /// The failed ones.
         pub failed: u64,
         /// The misses that `targets` leaves out, since one calling host had them and the others did not.
+        /// They count toward the most of the promise's `misses`.
         pub disputed: u64,
-        /// Whether a target is met only thanks to calls that its hosts did not count, such as those that a
-        /// span's name leaves out. Every share of good requests is then an upper bound.
+        /// Whether the verdict turns on calls that its hosts did not count, such as those that a span's
+        /// name leaves out.
         #[serde(default)]
         pub diluted: bool,
         /// The share of its routers' time that was reported.

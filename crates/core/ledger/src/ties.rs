@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, JobRef};
+use tailbound_model::{HostName, JobId, JobRef};
 use tailbound_wire::Reliance;
 
-use crate::{Job, Ledger, Steady};
+use crate::{Event, EventKind, Job, Ledger, Steady};
 
 /// A promise reaches this many calls deep, and this many jobs, nearest first.
 const MAX_DEPTH: usize = 4;
@@ -19,12 +19,20 @@ pub struct Ties {
     pub calls: BTreeMap<JobId, Steady>,
     /// If it has no promise itself, the tightest that waits for it.
     pub reliance: Option<Reliance>,
+    /// The routers and gateways that should carry its requests, and are not heard.
+    #[serde(default)]
+    pub silent_proxies: Vec<HostName>,
 }
 
 impl Job {
     /// The promise for whose sake its hosts protect it.
     pub fn reliance(&self) -> Option<Reliance> {
         self.ties.as_ref()?.reliance
+    }
+
+    /// See [`Ties::silent_proxies`].
+    pub fn silent_proxies(&self) -> &[HostName] {
+        self.ties.as_ref().map_or(&[], |ties| &ties.silent_proxies)
     }
 
     fn serves(&self) -> bool {
@@ -63,8 +71,22 @@ impl Ledger {
     pub(crate) fn tie(&mut self, id: JobId, ties: &Ties) {
         let job = self.job_mut(id);
         let told = job.reliance() != ties.reliance;
+        let (before, now) = (job.silent_proxies(), &ties.silent_proxies[..]);
+        let changes = [
+            (now, before, EventKind::ProxySilent, "is silent, so its clients may be failing"),
+            (before, now, EventKind::ProxyCleared, "is heard again, or no longer expected"),
+        ];
+        let mut events = Vec::new();
+        for (listed, unlisted, kind, news) in changes {
+            for proxy in listed.iter().filter(|it| !unlisted.contains(it)) {
+                let reason = format!("{} {news}", proxy.as_proxy());
+                let event = Event::new(kind).job(job.name()).because(&*reason);
+                events.push(if proxy.is_gateway() { event } else { event.host(proxy) });
+            }
+        }
         job.ties = (*ties != Ties::default()).then(|| Box::new(ties.clone()));
         let hosts: Vec<_> = job.live.values().filter(|_| told).copied().collect();
         hosts.into_iter().for_each(|host| self.reassign(host));
+        events.into_iter().for_each(|event| self.record(event));
     }
 }

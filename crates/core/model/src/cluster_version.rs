@@ -34,6 +34,9 @@ pub const ADDED: &[Added] = &[
     (2, "Host", "written_off"),
     (2, "Declaration", "unroutable"),
     (2, "Release", "ran_badly"),
+    (3, "Ties", "silent_proxies"),
+    (3, "EventKind", "ProxySilent"),
+    (3, "EventKind", "ProxyCleared"),
 ];
 
 /// The version of this program.

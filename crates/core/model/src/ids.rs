@@ -201,6 +201,14 @@ impl HostName {
     pub fn is_gateway(&self) -> bool {
         self.0.ends_with(Self::GATEWAY_SUFFIX)
     }
+
+    /// Words for the proxy that reports under this name.
+    pub fn as_proxy(&self) -> String {
+        match self.0.strip_suffix(Self::GATEWAY_SUFFIX) {
+            Some(gateway) => format!("the gateway {gateway}"),
+            None => format!("the router on {self}"),
+        }
+    }
 }
 
 impl Default for TeamName {

@@ -133,7 +133,14 @@ impl<'a> Survey<'a> {
         let verdict = self.hear_callers(job, self.judge(job, &replicas, rate));
         let over_target = verdict.0 == PromiseState::Broken && !replicas.is_empty();
         let verdict = self.weigh_evidence(job, promise, &replicas, verdict);
-        let (state, mut reason) = allow_for_rate(verdict, promise, &replicas, rate);
+        let verdict = allow_for_rate(verdict, promise, &replicas, rate);
+        let (state, mut reason) = match (verdict, self.proxy_silence(job)) {
+            (verdict, None) => verdict,
+            ((state, reason), Some((silence, true))) if state != PromiseState::Broken => {
+                (PromiseState::AtRisk, format!("{silence}; {reason}"))
+            }
+            ((state, reason), Some((silence, _))) => (state, format!("{reason}; {silence}")),
+        };
         if let Some((task, doubt)) = replicas.iter().find_map(|it| Some((it.task, it.doubt()?))) {
             reason += &format!("; task {} is in doubt, since {doubt}", task.id);
         }

@@ -32,7 +32,7 @@ pub use admit::Request;
 pub use assess::{Assessment, NO_REQUESTS};
 pub use batch::Dispatcher;
 pub use budget::{Budgets, Rations};
-pub use callers::{CallerEvidence, undiluted};
+pub use callers::{CallerEvidence, names_spans};
 pub use canary::{CanaryState, CanaryVerdict};
 pub use capacity::{Capacity, Limit, Range};
 pub use census::Census;

@@ -3,8 +3,9 @@
 //! A [`Recorder`] takes requests one at a time and yields a [`Summary`], the packed form that is
 //! stored, sent and merged. Merging is exact and gives the same result in any order. Quantiles come
 //! from the summary's [`Histogram`] and are within 1.1%; verdicts come from its [`Tally`] for each
-//! target and have no error at all.
+//! target and have no error at all. [`Bounds`] adds what was not seen, and says whether a promise was kept.
 
+mod bounds;
 mod bucket;
 mod histogram;
 mod recorder;
@@ -12,6 +13,7 @@ mod routes;
 mod series;
 mod summary;
 
+pub use bounds::{Bounds, Seen, Spending};
 pub use bucket::{Bucket, SCALE};
 pub use histogram::Histogram;
 pub use recorder::Recorder;

@@ -136,11 +136,15 @@ pub struct CallReport {
     pub services: BTreeMap<JobId, CallStats>,
     /// Each attempt. A router lists the replicas that are in trouble or watched, and a few others in turn.
     pub replicas: BTreeMap<TaskId, CallStats>,
+    /// The routers and gateways that are at work, with the jobs that each serves, busy or not.
+    #[serde(default)]
+    pub proxies: BTreeMap<HostName, Vec<JobId>>,
 }
 
 impl CallReport {
     /// Adds what was said `later`.
     pub fn merge(&mut self, later: &Self) {
+        self.proxies.extend(later.proxies.clone());
         for (job, stats) in &later.services {
             self.services.entry(*job).or_default().merge(stats);
         }
@@ -172,12 +176,12 @@ impl CallReport {
         self.services.values().chain(self.replicas.values()).all(|stats| {
             matches!(&stats.named[..], [only] if only.id == caller)
                 && stats.others == CallCounts::default()
-        })
+        }) && self.proxies.keys().all(|name| CallerId::from(name) == caller)
     }
 
-    /// How many services and replicas it lists.
+    /// How many services, replicas and proxies it lists.
     pub fn len(&self) -> usize {
-        self.services.len() + self.replicas.len()
+        self.services.len() + self.replicas.len() + self.proxies.len()
     }
 
     /// Whether it lists none.

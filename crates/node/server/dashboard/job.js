@@ -93,12 +93,15 @@ async function measurements(job, query) {
   ];
 }
 
+/** @type {(misses: Misses) => string} */
+const range = ({ least, most }) => (least === most ? number(most) : `${number(least)} to ${number(most)}`);
+
 /** @type {(job: Job) => HTMLElement[]} */
 function tiles({ measured, unheard, throttled, promise }) {
   const all = [];
   if (unheard && promise) all.push(tile("Requests a second", "unknown", "the last 10 s were not all measured"));
   if (measured) {
-    const { tails, count, seconds, late, failed, unread, source, coverage } = measured;
+    const { tails, count, seconds, late, failed, unread, misses, source, coverage } = measured;
     const partial = coverage < 1 ? `, ${share(coverage, 1)} coverage` : "";
     const period = coverage < 1 ? `the ${seconds} s that were heard` : `the last ${seconds} s`;
     all.push(
@@ -115,6 +118,9 @@ function tiles({ measured, unheard, throttled, promise }) {
         failedShare(measured),
         `${number(failed)}${unread > 0 ? `, and ${number(unread)} unread,` : ""} in ${period}`,
       ),
+      ...(misses && misses.most > late + failed
+        ? [tile("Missed in all", range(misses), "with its callers' misses, and at most what was not seen")]
+        : []),
       tile("Requests a second", number(count / seconds), SOURCES[source] + partial),
     );
   }

@@ -16,7 +16,9 @@ type Incident = {
   failed: number;
 };
 type IncidentList = { time: number; incidents: Incident[]; complete_from?: number; provisional?: string };
+type Misses = { least: number; most: number };
 type Measured = {
+  misses?: Misses;
   seconds: number;
   count: number;
   late: number;

@@ -1,9 +1,10 @@
 //! What the ledger says should be in the latency history, so that silence lowers coverage.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use tailbound_hierarchy::called;
 use tailbound_ledger::{Host, Job, Ledger, Task};
-use tailbound_model::{JobId, WINDOW};
+use tailbound_model::{HostName, JobId, WINDOW};
 use tailbound_wire::{Absence, Absences, Phase};
 
 use crate::{replica::Replica, views};
@@ -24,12 +25,17 @@ pub async fn follow(replica: Arc<Replica>) {
     }
 }
 
+type Jobs<'a> = Box<dyn Iterator<Item = JobId> + 'a>;
+
 fn tell(replica: &Replica) {
     let ledger = replica.applied();
     let hosts = ledger.hosts_after("").filter(|host| host.committed != Default::default());
     let services = views::services(&ledger)
         .filter_map(|job| Some((job.id, job.name(), job.spec().template.promise.as_ref()?)));
-    replica.hub.expect(hosts.map(|host| (host.name(), measured_jobs(host))), services);
+    let hosts = hosts.map(|host| (host.name(), Box::new(measured_jobs(host)) as Jobs));
+    let gateways = silent_gateways(&ledger).into_iter();
+    let gateways = gateways.map(|(name, jobs)| (name, Box::new(jobs.into_iter()) as Jobs));
+    replica.hub.expect(hosts.chain(gateways), services);
     replica.hub.expect_since(ledger.hosts_after("").map(|host| {
         let running = host.tasks.values().filter_map(|it| Some((it.job, since(&ledger, it)?)));
         (host.name(), running.collect())
@@ -37,6 +43,17 @@ fn tell(replica: &Replica) {
     let (absences, promised) = (replica.hub.absences(), views::services(&ledger));
     let unreached = promised.filter(|job| is_unreached(&ledger, job, &absences));
     replica.hub.note_unreached(unreached.map(|job| job.id).collect());
+}
+
+/// Their calls stay unmeasured for as long as the log calls them silent.
+fn silent_gateways(ledger: &Ledger) -> BTreeMap<&HostName, Vec<JobId>> {
+    let mut gateways = BTreeMap::<_, Vec<_>>::new();
+    for job in views::services(ledger) {
+        for name in job.silent_proxies().iter().filter(|name| name.is_gateway()) {
+            gateways.entry(name).or_default().push(called(job.id));
+        }
+    }
+    gateways
 }
 
 /// Whether the job has a promise that has begun, and no replica that is ready on a host that is heard.

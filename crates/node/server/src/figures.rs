@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tailbound_api::{Measured, MeasuredTail, Note, Source, Throttled};
+use tailbound_api::{Measured, MeasuredTail, Misses, Note, Source, Throttled};
 use tailbound_hierarchy::{Excerpt, Recent, called};
 use tailbound_ledger::{Job, Ledger};
 use tailbound_model::{JobId, Quantile, duration_text, grouped};
-use tailbound_planner::Survey;
+use tailbound_planner::{Survey, names_spans};
+use tailbound_sketch::{Bounds, Seen};
 use tailbound_wire::{Caveat, Digest, Doubt};
 
 use crate::{
@@ -32,15 +33,45 @@ pub fn is_unheard(job: &Job, recent: &Excerpt) -> bool {
 
 /// `None` if no request of the job was counted.
 pub fn measured(job: &Job, recent: &Excerpt) -> Option<Measured> {
-    figures(job, recent.of(job.id), None)
+    let (served, called) = (recent.of(job.id), recent.of(called(job.id)));
+    let callers = (called.seconds > 0).then(|| seen(&called));
+    let bounds = Bounds::of(seen(&served), callers, names_spans(job));
+    figures(job, served, None, bounds.filter(|_| job.spec().template.promise.is_some()))
 }
 
 /// The same as its callers' routers saw it.
 pub fn as_called(job: &Job, recent: &Excerpt) -> Option<Measured> {
-    figures(job, recent.of(called(job.id)), Some(Source::Callers))
+    figures(job, recent.of(called(job.id)), Some(Source::Callers), None)
 }
 
-fn figures(job: &Job, recent: Recent, source: Option<Source>) -> Option<Measured> {
+fn seen(recent: &Recent) -> Seen<'_> {
+    Seen {
+        requests: recent.series.requests(),
+        unread: recent.series.unread(),
+        disputed: &[],
+        seconds: RECENT_SECONDS,
+        busy_seconds: recent.seconds,
+        unreachable_seconds: 0,
+        coverage: recent.coverage,
+        measured: None,
+    }
+}
+
+pub fn misses(Bounds { least, most, at_worst, .. }: Bounds) -> Misses {
+    Misses {
+        least,
+        most,
+        good_share_at_worst: at_worst.good_share(),
+        error_budget_left_at_worst: at_worst.budget_left(),
+    }
+}
+
+fn figures(
+    job: &Job,
+    recent: Recent,
+    source: Option<Source>,
+    bounds: Option<Bounds>,
+) -> Option<Measured> {
     let Recent { series, seconds, coverage } = recent;
     let (requests, promise) = (series.requests(), &job.spec().template.promise);
     let (count, failed) = (requests.count(), requests.errors());
@@ -58,9 +89,9 @@ fn figures(job: &Job, recent: Recent, source: Option<Source>) -> Option<Measured
         None => tail(Quantile::P99, None).into_iter().collect(),
     };
     let late = requests.missed() - failed;
-    let (unread, summary) = (series.unread(), String::new());
+    let (unread, misses, summary) = (series.unread(), bounds.map(misses), String::new());
     let measured =
-        Measured { seconds, count, late, failed, unread, source, coverage, tails, summary };
+        Measured { seconds, count, late, failed, unread, misses, source, coverage, tails, summary };
     Some(Measured { summary: summarise(&measured), ..measured })
 }
 
@@ -80,6 +111,11 @@ fn summarise(measured: &Measured) -> String {
         let percent = 100.0 * part as f64 / count as f64;
         let decimals = (1.0 - percent.log10().floor()).clamp(1.0, 6.0) as usize;
         parts.push(format!("{} {what} ({percent:.decimals$}%)", grouped(part)));
+    }
+    if let Some(Misses { least, most, .. }) = measured.misses.filter(|it| it.most > late + failed) {
+        let [least, most] = [least, most].map(grouped);
+        let range = if least == most { most } else { format!("{least} to {most}") };
+        parts.push(format!("{range} missed in all"));
     }
     let rate = grouped(count.div_ceil(seconds));
     let period = match seconds < RECENT_SECONDS && coverage < 1.0 {

@@ -17,8 +17,6 @@ use crate::{
 
 /// About half a screenful.
 const INCIDENTS_SHOWN: usize = 15;
-/// Restarts of agents alone leave a long period a little short of whole.
-const NOTABLY_SHORT: f64 = 0.99;
 
 #[derive(clap::Args)]
 pub struct Report {
@@ -87,8 +85,31 @@ fn percent(share: f64, decimals: i32) -> String {
     format!("{}%", (share * 100.0 * scale + 1e-6).floor() / scale)
 }
 
-fn is_diluted(promise: &PromiseReport) -> bool {
-    promise.callers.as_ref().is_some_and(|it| it.diluted)
+/// One figure, unless the bounds differ.
+fn between(worst: Option<f64>, best: Option<f64>, decimals: i32) -> String {
+    let [worst, best] =
+        [worst.or(best), best].map(|it| or_blank(it.map(|it| percent(it, decimals))));
+    if worst == best { best } else { format!("{worst} to {best}") }
+}
+
+/// What was not seen of the promise's requests.
+fn unseen(promise: &PromiseReport) -> Vec<String> {
+    let short = |coverage: f64, whose: &str| {
+        (coverage < 1.0).then(|| format!("{whose} reported {} of the time", percent(coverage, 1)))
+    };
+    let (unreachable, callers) = (promise.unreachable_seconds, promise.callers.as_ref());
+    let disputed = callers.filter(|it| it.disputed > 0);
+    let causes = [
+        short(promise.coverage, "its hosts"),
+        callers.and_then(|it| short(it.coverage, "its routers and gateways")),
+        (unreachable > 0).then(|| format!("it was unreachable for {unreachable} s")),
+        (promise.unread > 0).then(|| format!("{} went unread", counted(promise.unread, "answer"))),
+        disputed.map(|it| format!("one caller alone saw {} miss", counted(it.disputed, "request"))),
+        callers
+            .filter(|it| it.failed > 0)
+            .map(|it| format!("{} failed", counted(it.failed, "call"))),
+    ];
+    causes.into_iter().flatten().collect()
 }
 
 fn print_promises(promises: &[PromiseReport], only: Option<&JobRef>) {
@@ -107,43 +128,23 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobRef>) {
         "PROMISE",
     ];
     let row = |promise: &PromiseReport| {
-        let is_short = promise.coverage < NOTABLY_SHORT;
-        let was_unreachable = promise.unreachable_seconds > 0;
         let verdict = match promise.kept {
-            Some(true) if was_unreachable => Text::styled(WARN, "kept while reachable"),
-            // A dead agent's seconds look like a dead host's, but its tasks may have served.
-            None if was_unreachable && is_short => Text::styled(BAD, "unreachable or unmeasured"),
-            None if was_unreachable => Text::styled(BAD, "unreachable"),
-            Some(true) if is_short => Text::styled(WARN, "kept where measured"),
             Some(true) => Text::styled(GOOD, "kept"),
-            Some(false)
-                if promise.targets.iter().all(|it| it.error_budget_left >= 0.0)
-                    && promise.callers.is_some() =>
-            {
-                Text::styled(BAD, "missed for callers")
-            }
             Some(false) => Text::styled(BAD, "missed"),
-            None if is_diluted(promise) => Text::styled(WARN, "may have missed for callers"),
-            // Unknown requests, which may have been late, always lower the coverage.
-            None if promise.unread > 0 && promise.coverage >= 1.0 => {
-                Text::styled(WARN, "on time, errors unseen")
+            None if promise.requests == 0 && unseen(promise).is_empty() => {
+                Text::styled(DIM, "no requests")
             }
-            None if is_short || promise.unread > 0 => Text::styled(WARN, "unmeasured"),
-            None => Text::styled(DIM, "no requests"),
+            None => Text::styled(WARN, "unknown"),
         };
-        let is_bound = promise.unread > 0 || was_unreachable || is_diluted(promise);
-        let bound = if is_bound { "at most " } else { "" };
-        let at_most = |share: Option<f64>, decimals| {
-            or_blank(share.map(|share| format!("{bound}{}", percent(share, decimals))))
-        };
+        let misses = promise.misses;
         row![
             &promise.job,
             verdict,
             grouped(promise.requests),
-            at_most(promise.good_share, 3),
+            between(misses.map(|it| it.good_share_at_worst), promise.good_share, 3),
             grouped(promise.failed),
-            at_most(promise.good_window_share, 2),
-            at_most(promise.error_budget_left, 0),
+            or_blank(promise.good_window_share.map(|it| percent(it, 2))),
+            between(misses.map(|it| it.error_budget_left_at_worst), promise.error_budget_left, 0),
             promise.incident_count,
             humantime::format_duration(std::time::Duration::from_secs(promise.unreachable_seconds)),
             percent(promise.coverage, 1),
@@ -158,6 +159,15 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobRef>) {
         }));
     }
     Table::new(HEADINGS, promises.iter().map(row)).print();
+    for promise in promises.iter().filter(|it| it.kept.is_none()) {
+        if let (Some(misses), causes @ [_, ..]) = (promise.misses, &unseen(promise)[..]) {
+            let (job, least, most) = (&promise.job, grouped(misses.least), grouped(misses.most));
+            say(format!(
+                "Between {least} and {most} requests to {job} missed: {}.",
+                causes.join("; ")
+            ));
+        }
+    }
     for PromiseReport { job, unread, .. } in promises.iter().filter(|promise| promise.unread > 0) {
         say(format!(
             "{} of {job} could not be read, and may have missed: give every request an OpenTelemetry \
@@ -207,8 +217,8 @@ fn print_callers(promises: &[PromiseReport]) {
         }
         if let (_, unjudged @ 1..) = good_calls(callers) {
             say(format!(
-                "The verdict on {job} leaves out {} that no target applies to, such as those before \
-                 it was ready or after its stop.",
+                "No target of {job} applies to {}, such as TCP connections, or calls before it was \
+                 ready or after its stop.",
                 counted(unjudged, "failed call")
             ));
         }

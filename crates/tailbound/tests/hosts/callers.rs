@@ -159,8 +159,8 @@ async fn a_service_whose_callers_are_answered_is_not_reported_unreachable() {
     cluster.kill("host-2").unwrap();
     let to = second() + 7;
     let report = eventually("a report", async || report(&cluster, from..to).await).await;
-    assert_eq!((report.kept, report.unreachable_seconds), (Some(true), 0), "{report:?}");
-    assert!(report.coverage < 1.0);
+    assert_eq!((report.kept, report.unreachable_seconds), (None, 0), "{report:?}");
+    assert!(report.coverage < 1.0 && report.misses.unwrap().least == 0, "{report:?}");
     traffic.finish().await;
 }
 
@@ -175,4 +175,39 @@ async fn a_gateways_requests_count_as_callers() {
     }
     let to = second() + 2;
     assert_eq!(covered(&cluster, LatencySeries::Callers, || from..to).await.count, 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_gateway_is_shown_and_its_clients_misses_lie_between_the_bounds() {
+    let mut cluster = common::start(Config { gateways: 1, ..common::small_config(1) }).await;
+    common::submit(&cluster, &web("expose = { host = '127.0.0.1' }")).await;
+    let site = format!("http://{}/key/7", cluster.node("gateway-1").http.unwrap());
+    let (url, from) = ready_to_count(&cluster, site).await;
+    for _ in 0..10 {
+        assert_eq!(http().get(&url).send().await.unwrap().status(), 200);
+    }
+    let to = second() + 1;
+    covered(&cluster, LatencySeries::Callers, || from..to).await;
+
+    cluster.kill("gateway-1").unwrap();
+    let failed = 3;
+    for _ in 0..failed {
+        http().get(&url).send().await.unwrap_err();
+    }
+    let is_told = async |cluster: &Cluster, kind: &str, is_silent: bool| {
+        let job = cluster.client().job("web").await.ok()?;
+        let is_named = job.promise_reason?.starts_with("the gateway gateway-1 is silent");
+        let is_at_risk = job.summary.promise_state == Some(PromiseState::AtRisk);
+        let events = cluster.command().arg("events").output().unwrap().stdout;
+        ((is_named && is_at_risk) == is_silent && String::from_utf8_lossy(&events).contains(kind))
+            .then_some(())
+    };
+    eventually("its silence", async || is_told(&cluster, "proxy_silent", true).await).await;
+    let to = second();
+    let report = eventually("a report", async || report(&cluster, from..to).await).await;
+    let misses = report.misses.unwrap();
+    assert!(report.kept.is_none() && (misses.least..=misses.most).contains(&failed), "{report:?}");
+
+    cluster.restart("gateway-1").unwrap();
+    eventually("its return", async || is_told(&cluster, "proxy_cleared", false).await).await;
 }

@@ -212,7 +212,10 @@ async fn time_without_a_reachable_replica_is_not_called_kept() {
     let cut_off = web(&|it| it.coverage > 0.8).await;
     assert_eq!(cut_off.kept, None, "{cut_off:?}");
     let text = printed(&cluster, "report");
-    assert!(text.contains(" unreachable ") && text.contains("at most 100%"), "{text}");
+    assert!(
+        [" unknown ", "% to 100%", "was unreachable for"].iter().all(|it| text.contains(it)),
+        "{text}"
+    );
 
     // Its host is heard, and it does not run.
     scratch.touch("down");

@@ -20,6 +20,8 @@ const MAX_UNVOUCHED: usize = 60;
 const WINDOWS_PER_DELTA: usize = 512;
 /// Beyond this the oldest go, whose seconds are uncovered.
 const MAX_WINDOWS: usize = 16 * WINDOWS_PER_DELTA;
+/// A worker reports every second. One that skips a second has stalled, and requests have waited untimed.
+const STALL: Duration = Duration::from_millis(1500);
 /// The router's CPU is averaged over about this long.
 const CPU_AVERAGED: Duration = Duration::from_secs(10);
 
@@ -42,7 +44,10 @@ impl Calls {
     pub fn handle_report(&mut self, now: Mono, worker: u64, report: RouterReport) {
         match self.workers.insert(worker, (report.through, report.cpu_time)) {
             None => self.whole_from = now,
-            Some((_, before)) => {
+            Some((through, before)) => {
+                if report.through.since(through) > STALL {
+                    self.whole_from = now;
+                }
                 let used = report.cpu_time.saturating_sub(before);
                 self.cores = (self.cores(now) + used.div_duration_f64(CPU_AVERAGED), now);
             }
@@ -77,7 +82,11 @@ impl Calls {
         let mut taken = Vec::new();
         let count = self.windows.len().min(WINDOWS_PER_DELTA + self.jobs.len());
         for (middle, job, requests) in self.windows.drain(..count) {
-            taken.push_mut(empty(&job, time.second(middle))).series.add_both(&requests);
+            let series = &mut taken.push_mut(empty(&job, time.second(middle))).series;
+            series.add_both(&requests);
+            // No target judges a TCP connection, but one that failed may have had a request to carry.
+            let judged = requests.tallies().iter().map(|it| it.missed).min();
+            series.add_unread(judged.map_or(0, |missed| requests.errors().saturating_sub(missed)));
         }
         let through =
             self.workers.values().map(|it| &it.0).min().filter(|_| self.windows.is_empty());
@@ -104,7 +113,7 @@ impl Calls {
 
 #[cfg(test)]
 mod tests {
-    use tailbound_model::UnixMillis;
+    use tailbound_model::{Quantile, Target, UnixMillis};
     use tailbound_sketch::Recorder;
 
     use super::*;
@@ -144,6 +153,31 @@ mod tests {
             );
         }
         assert_eq!([calls.cpu(at(159)), calls.cpu(at(170))], [Millicores(700), Millicores(0)]);
+    }
+
+    #[test]
+    fn the_seconds_in_which_a_worker_stalled_are_not_covered() {
+        let calls = &mut Calls::default();
+        (9..=10).for_each(|second| report(calls, 1, second));
+        assert_eq!([10, 11, 12].map(|it| close(calls, it)[1].len()), [1, 0, 0]);
+        report(calls, 1, 13);
+        assert_eq!(close(calls, 13), [vec![13], vec![]]);
+        report(calls, 1, 14);
+        assert_eq!(close(calls, 14), [[14], [14]]);
+    }
+
+    #[test]
+    fn a_failed_connection_may_have_missed_while_its_job_has_a_promise() {
+        let target = Target { quantile: Quantile::P99, latency: Duration::from_secs(1) };
+        let unread = |targets: &[Target], is_over| {
+            let (mut calls, mut failed) = (Calls::default(), Recorder::new(targets));
+            failed.record_by(Duration::ZERO, true, |_| is_over);
+            let windows = vec![(at(1), JobId(1), failed.summary())];
+            calls.handle_report(at(2), 1, RouterReport { windows, ..RouterReport::default() });
+            calls.take(FleetTime::at(Mono(0), UnixMillis(0)), None)[0].series.unread()
+        };
+        assert_eq!([unread(&[target], None), unread(&[target], Some(false))], [1, 0]);
+        assert_eq!(unread(&[], None), 0);
     }
 
     #[test]

@@ -278,6 +278,10 @@ impl HostFeed {
     /// windows go up with the next sketches.
     pub fn push_calls(&mut self, now: Mono, worker: u64, report: Option<RouterReport>) {
         let Some(mut report) = report else { return self.calls.handle_gone(now, worker) };
+        if !report.jobs.is_empty() {
+            let jobs = std::collections::BTreeSet::from_iter(report.jobs.iter().copied());
+            report.calls.proxies = [(self.hello.host.clone(), Vec::from_iter(jobs))].into();
+        }
         if !report.calls.is_empty() {
             let (second, caller) =
                 (self.time().second(report.at), CallerId::from(&self.hello.host));

@@ -156,6 +156,10 @@ kinds! {
     RunSkipped = "run_skipped",
     /// A client ran the command in `reason` inside the task.
     Exec = "exec",
+    /// A router or gateway that carries the job's requests is not heard.
+    ProxySilent = "proxy_silent",
+    /// It is heard again, or is no longer expected.
+    ProxyCleared = "proxy_cleared",
 }
 
 impl Event {

@@ -1,15 +1,16 @@
 //! What callers have lately seen of each replica, host and service.
 //!
-//! Every server gets the routers' reports, so a new leader has the same evidence. No report is no
-//! evidence: a job that nobody calls through a router has none.
+//! Every server gets the routers' reports, so a new leader has the same evidence. A job that nobody calls
+//! through a router has none.
 
 mod dilution;
+mod proxies;
 mod unanswered;
 mod verdict;
 
 use std::{collections::BTreeMap, hash::Hash, sync::Arc, time::Duration};
 
-pub use dilution::undiluted;
+pub use dilution::names_spans;
 use tailbound_ledger::{Host, Job, Task};
 use tailbound_model::{JobId, Mono, Quantile, TaskId};
 use tailbound_wire::{CallCounts, CallReport, CallStats, CallerId, Reach};
@@ -80,6 +81,7 @@ pub(crate) struct CallReports {
     services: Periods<JobId>,
     replicas: Periods<TaskId>,
     unanswered: unanswered::Unanswered,
+    proxies: proxies::Proxies,
 }
 
 fn add<K: Copy + Eq + Hash>(
@@ -107,6 +109,7 @@ impl CallReports {
         let is_live =
             |all: &[Arc<Period>]| all.iter().any(|it| now.since(it.last) <= verdict::JUDGED);
         self.unanswered.prune(now);
+        self.proxies.prune(now);
         self.services.retain(|_, periods| is_live(periods));
         self.replicas.retain(|_, periods| is_live(periods));
     }
@@ -117,6 +120,7 @@ impl Fleet {
     pub fn observe_calls(&mut self, report: &CallReport, at: Mono) {
         self.suspects.observe_calls(report, at);
         self.reports.unanswered.observe(report, at);
+        self.reports.proxies.observe(report, at);
         add(&mut self.reports.services, &report.services, at, verdict::JUDGED);
         add(&mut self.reports.replicas, &report.replicas, at, LATELY);
     }

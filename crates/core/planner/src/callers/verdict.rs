@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use tailbound_ledger::{Job, Task};
 use tailbound_model::{Measure, Mono, PromiseState, Quantile, counted};
+use tailbound_sketch::{Bounds, Spending};
 use tailbound_wire::{CallCounts, CallStats, CallerId};
 
-use super::{LATELY, PERIOD, Period, quantiles, undiluted};
+use super::{LATELY, PERIOD, Period, dilution::undiluted, quantiles};
 use crate::Survey;
 
 /// A promise is judged on its callers' requests of this time.
@@ -83,10 +84,7 @@ impl<'a> Survey<'a> {
             let seen = self.callers_of_job(job).filter(|it| it.failing_for > it.reached_by);
             let callers = seen.map(|it| counted(it.failing_for, "calling host"));
             let reason = callers.map(|it| format!("{it} cannot get an answer from it"));
-            return Some((
-                PromiseState::AtRisk,
-                reason.or_else(|| self.diluted_misses(job, &all))?,
-            ));
+            return Some((PromiseState::AtRisk, reason.or_else(|| self.open_misses(job, &all))?));
         };
         let fault = if 2 * all.total().failed > misses.0 { "failed" } else { "were late" };
         let (share, seconds) = (percent(misses), JUDGED.as_secs());
@@ -96,18 +94,25 @@ impl<'a> Survey<'a> {
         Some((state, format!("{share} of its callers' requests {fault} in the last {seconds} s")))
     }
 
-    /// Says so if `all` meet a target only thanks to requests that the job's hosts leave out.
-    fn diluted_misses(&self, job: &Job, all: &CallStats) -> Option<String> {
+    /// Says so if the most that can have missed among `all` is too many. That includes the misses of a
+    /// caller whom the others contradict, and leaves out good calls that the job's hosts do not count.
+    fn open_misses(&self, job: &Job, all: &CallStats) -> Option<String> {
         quantiles(job).find_map(|(target, quantile)| {
-            let misses = misses_without(all, outlier(all, (target, quantile)), target);
-            let share = (misses.0 > 1).then(|| self.counted_share(job))??;
-            let (missed, requests) = undiluted(misses, share);
-            quantile.is_over(missed, requests).then(|| {
-                format!(
-                    "{missed} of its callers' requests were late or failed in the last {} s, which is \
-                     too many if its `spans` filter counts them",
-                    JUDGED.as_secs()
-                )
+            let (total, seconds) = (misses(&all.total(), target), JUDGED.as_secs());
+            let share = (total.0 > 1).then(|| self.counted_share(job))?;
+            let known = misses_without(all, outlier(all, (target, quantile)), target);
+            let disputed = (total.0.saturating_sub(known.0), total.1.saturating_sub(known.1));
+            let [known, disputed] = [known, disputed].map(|it| {
+                let (missed, requests) = undiluted(it, share.unwrap_or(1.0));
+                Spending { quantile, missed, requests }
+            });
+            let Bounds { most, at_worst, .. } = Bounds::of_target(known, disputed);
+            let doubt = match disputed.missed {
+                0 => "which is too many if its `spans` filter counts them",
+                _ => "mostly at one calling host or gateway, which may itself be at fault",
+            };
+            at_worst.is_over().then(|| {
+                format!("{most} of its callers' requests were late or failed in the last {seconds} s, {doubt}")
             })
         })
     }

@@ -25,7 +25,7 @@ const DEAFNESS: Duration = Duration::from_millis(1200);
 pub struct Fleet {
     hosts: ByHost<HostView>,
     /// The latest `not_before` of any host.
-    newest: Mono,
+    pub(crate) newest: Mono,
     pub(crate) calls: CallMap,
     pub(crate) suspects: crate::health::Suspects,
     pub(crate) witnesses: Witnesses,

@@ -1,4 +1,4 @@
-//! Logs whom each service calls, and extends each promise to the reserved jobs that it waits for.
+//! Logs whom each service calls and which of its proxies are silent, and extends each promise to the reserved jobs that it waits for.
 
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ const RENEW_AFTER: Duration = Duration::from_secs(600);
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 /// The most callees that are kept for one job.
 const MAX_CALLS: usize = 32;
+/// The most that are logged for one job, so that the loss of a zone does not flood the events.
+const MAX_SILENT_PROXIES: usize = 8;
 
 /// Brings the job's own ties up to date, or else those of its dependencies.
 pub(super) fn tie(survey: &Survey, transaction: &mut Transaction, job: &Job) {
@@ -41,6 +43,20 @@ pub(super) fn tie(survey: &Survey, transaction: &mut Transaction, job: &Job) {
             dependency.reliance().is_none_or(|held| ours.target.latency < held.target.latency);
         if dependency.class() == Class::Reserved && is_tighter {
             teach(transaction, dependency.id, Ties { reliance: Some(ours), ..ties_of(dependency) });
+        }
+    }
+}
+
+/// Logs which of the job's routers and gateways are silent.
+pub(super) fn note_proxies(survey: &Survey, transaction: &mut Transaction, job: &Job) {
+    let mut silent_proxies = survey.proxies_to_log(job);
+    // Gateways first, since they may carry the most.
+    silent_proxies.sort_by_key(|name| !name.is_gateway());
+    silent_proxies.truncate(MAX_SILENT_PROXIES);
+    if silent_proxies != job.silent_proxies() && survey.ledger.cluster_version() >= 3 {
+        // An earlier step may have changed its ties, or removed it.
+        if let Some(ties) = transaction.ledger().job(job.id).map(ties_of) {
+            teach(transaction, job.id, Ties { silent_proxies, ..ties });
         }
     }
 }

@@ -122,6 +122,7 @@ impl Planner {
             self.tend(&survey, &mut transaction, &roster);
             canary::record_evidence(&survey, &mut transaction, job);
             roster.record_bouts(&survey, &mut transaction);
+            depend::note_proxies(&survey, &mut transaction, job);
             habits::record(&mut transaction, job, habits);
             pace_of(&survey, &roster)
         };
@@ -223,6 +224,7 @@ fn pace_of(survey: &Survey, roster: &Roster) -> Pace {
         || roster.filled().any(is_ailing)
         || !roster.is_settled()
         || !roster.is_staffed()
+        || survey.has_late_proxy(job)
     {
         Pace::Active
     } else if job.blocked.is_some() || is_unproven && survey.since(job.declared) < LEARNING {

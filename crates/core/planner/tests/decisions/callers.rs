@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tailbound_model::{PromiseState, TaskId};
+use tailbound_model::{HostName, PromiseState, TaskId, cluster_version::LATEST};
 use tailbound_planner::{Request, Silences};
 use tailbound_wire::{Absence, CallCounts, CallReport, CallStats, Caller, CallerId, Reach};
 
@@ -92,7 +92,7 @@ fn state_after(world: &mut World, seconds: u32, suffering: u32) -> PromiseState 
 fn a_promise_holds_only_while_its_callers_agree_but_one_caller_cannot_break_it() {
     let world = &mut serving();
     assert_eq!(state_after(world, 12, 0), PromiseState::Holding);
-    assert_eq!(state_after(world, 12, 1), PromiseState::Holding);
+    assert_eq!(state_after(world, 12, 1), PromiseState::AtRisk);
     assert_eq!(state_after(world, 1, 2), PromiseState::AtRisk);
     assert_eq!(state_after(world, 3, 2), PromiseState::Broken);
     let reason = world.survey().assess(world.job("web")).reason;
@@ -278,4 +278,71 @@ fn calls_that_a_spans_name_leaves_out_do_not_prove_a_version_that_hangs() {
         assert_eq!(world.job("web").failed_version.is_some(), is_undone, "{at_old} {at_new}");
         assert!(world.tasks("web").iter().all(|it| (it.revision == old) == is_undone));
     }
+}
+
+/// For `seconds`, only these proxies report. Returns the state and its reason.
+fn heard_from(world: &mut World, seconds: u32, proxies: &[&HostName]) -> (PromiseState, String) {
+    for _ in 0..seconds {
+        let jobs = vec![world.job("web").id];
+        let proxies = proxies.iter().map(|&name| (name.clone(), jobs.clone())).collect();
+        world.fleet.observe_calls(&CallReport { proxies, ..CallReport::default() }, world.now);
+        world.run(1);
+    }
+    let assessment = world.survey().assess(world.job("web"));
+    (assessment.state.unwrap(), assessment.reason)
+}
+
+fn exposed(version: u32) -> (World, [HostName; 2]) {
+    let mut world = World::at_version(version, 3, 8.0);
+    world.programs.insert("web", HEALTHY);
+    world.accept(&format!("{WEB}; expose = {{ host = 'web.example' }}"));
+    world.run(60);
+    (world, ["one", "two"].map(|it| it.parse::<HostName>().unwrap().of_gateway().unwrap()))
+}
+
+#[test]
+fn a_silent_gateway_puts_a_promise_at_risk_until_it_is_heard_or_replaced() {
+    let (mut world, [one, two]) = exposed(LATEST);
+    let world = &mut world;
+    assert_eq!(heard_from(world, 5, &[&one, &two]).0, PromiseState::Holding);
+    assert_eq!(heard_from(world, 1, &[&two]).0, PromiseState::Holding, "one report may be lost");
+    let (state, reason) = heard_from(world, 1, &[&two]);
+    assert!(state == PromiseState::AtRisk && reason.starts_with("the gateway one is silent"));
+    assert_eq!(world.job("web").silent_proxies(), std::slice::from_ref(&one));
+    assert_eq!(heard_from(world, 2, &[&one, &two]).0, PromiseState::Holding);
+    assert_eq!(world.job("web").silent_proxies(), []);
+
+    assert_eq!(heard_from(world, 310, &[]).0, PromiseState::AtRisk);
+    // A server that has never heard them goes by the log.
+    world.fleet = Default::default();
+    assert_eq!(heard_from(world, 20, &[]).0, PromiseState::AtRisk);
+    assert_eq!(heard_from(world, 2, &[&two]).0, PromiseState::Holding);
+    assert_eq!(world.job("web").silent_proxies(), []);
+}
+
+#[test]
+fn a_silent_gateway_is_shown_but_not_logged_while_older_servers_remain() {
+    let (mut world, [one, _]) = exposed(2);
+    heard_from(&mut world, 2, &[&one]);
+    assert_eq!(heard_from(&mut world, 5, &[]).0, PromiseState::AtRisk);
+    assert_eq!(world.job("web").silent_proxies(), []);
+}
+
+#[test]
+fn a_silent_router_matters_while_its_host_has_a_caller_and_by_its_share() {
+    let world = &mut serving();
+    world.accept("front idle; calls = ['web']");
+    world.run(5);
+    let router: HostName = world.ready("front")[0].parse().unwrap();
+    assert_eq!(heard_from(world, 2, &[&router]).0, PromiseState::Holding);
+    assert_eq!(heard_from(world, 3, &[]).0, PromiseState::AtRisk);
+
+    let others = Vec::from_iter((0..99).map(|n| format!("other-{n}").parse().unwrap()));
+    let (state, reason) = heard_from(world, 1, &Vec::from_iter(&others));
+    assert_eq!(state, PromiseState::Holding);
+    assert!(reason.contains(&format!("the router on {router} is silent")), "{reason}");
+
+    world.request(Request::Stop { job: "front".parse().unwrap() });
+    let (state, reason) = heard_from(world, 5, &[]);
+    assert!(state == PromiseState::Holding && !reason.contains("silent"), "{reason}");
 }

@@ -36,8 +36,17 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             let said = format!("{unreachable} s, and only {empty} s had no requests");
             finding.fail(during.end, format!("{server} reports {job} as unreachable for {said}"));
         }
-        let kept = verdict(requests, missed, (unreachable * requests).div_ceil(busy.max(1)));
-        let due = json!([requests, missed, sum("/bad_seconds"), kept]);
+        let lost = promise["misses"]["most"].as_u64().unwrap_or(0).saturating_sub(missed);
+        let unmeasured = windows.iter().map(|it| 1.0 - it["coverage"].as_f64().unwrap_or(1.0));
+        let unseen = (unreachable as f64 + unmeasured.sum::<f64>()) * requests as f64;
+        let is_whole = unreachable == 0 && promise["coverage"] == 1.0 && promise["unread"] == 0;
+        if (lost as f64) < (unseen / busy.max(1) as f64).floor()
+            || lost > 0 && is_whole && promise["callers"].is_null()
+        {
+            finding
+                .fail(during.end, format!("{server} bounds the misses of {job} as in {promise}"));
+        }
+        let due = json!([requests, missed, sum("/bad_seconds"), verdict(requests, missed, lost)]);
         let shown = json!([
             promise["requests"],
             promise["targets"][0]["missed"],
@@ -62,7 +71,7 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
     finding.evidence = format!("{} reports, which had to list {breaches} breaches", reports.len());
 }
 
-/// There is none if it turns on the requests that unreachable seconds would have `lost`.
+/// There is none if it turns on the requests that may have been `lost` in unreachable or unmeasured seconds.
 fn verdict(requests: u64, missed: u64, lost: u64) -> Option<bool> {
     let is_kept = |lost| (missed + lost) as f64 <= ALLOWED_SHARE * (requests + lost) as f64;
     (is_kept(0) == is_kept(lost)).then(|| is_kept(0))

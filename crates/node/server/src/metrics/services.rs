@@ -143,6 +143,12 @@ fn standings(out: &mut Writer, promises: &[PromiseStatus]) -> fmt::Result {
         "The share of its last ten seconds that was measured.",
         coverage,
     )?;
+    let misses = promises.iter().filter_map(|it| Some((&it.job, it.measured.as_ref()?.misses?)));
+    let misses = misses.flat_map(|(job, misses)| {
+        [("least", misses.least), ("most", misses.most)]
+            .map(|(bound, count)| ([by("service", job), by("bound", bound)].concat(), count as f64))
+    });
+    out.gauges("promise_misses", "Bounds on the misses of its last ten seconds.", misses)?;
     let each = |value: fn(&PromiseStatus) -> f64| {
         promises.iter().map(move |promise| (by("service", &promise.job), value(promise)))
     };

@@ -14,14 +14,14 @@ use tailbound_api::{
 use tailbound_hierarchy::{
     Account, AccountQuery, Attempts, Named, Spell, Window, called, callee_of,
 };
-use tailbound_ledger::{Job, Refusal};
+use tailbound_ledger::{Job, Ledger, Refusal};
 use tailbound_model::JobKey;
-use tailbound_planner::undiluted;
-use tailbound_sketch::{MAX_TALLIES, Tally};
+use tailbound_planner::names_spans;
+use tailbound_sketch::{Bounds, Seen, Spending, Tally};
 
 use super::{history::vet, latency::period, with_record};
 use crate::{
-    expected,
+    expected, figures,
     http::{ApiResult, Cleared, LargeReads, Query, aside, json_aside},
     replica::Replica,
     views::{self, millis},
@@ -60,7 +60,7 @@ pub async fn read(
     let provisional = vet(&replica, settled, query.provisional)?;
     json_aside(move || {
         let _turn = turn;
-        let mut promises = promises(&account);
+        let mut promises = promises(&account, &ledger);
         if let Some(name) = query.job.filter(|_| promises.is_empty())
             && with_record(ledger, &name).job_named(name.as_str()).is_none()
         {
@@ -120,109 +120,85 @@ fn incidents_in(job: &JobKey, spells: &[Spell]) -> Vec<Incident> {
     spells.iter().filter(|spell| spell.is_incident()).map(incident).collect()
 }
 
-/// The counts for each target, less those of callers that the other callers contradicted.
-fn tallies(all: &Window) -> impl Iterator<Item = Tally> {
-    let undisputed = |tally: &Tally| match all.disputed.iter().find(|it| it.target == tally.target)
-    {
-        Some(disputed) => Tally {
-            judged: tally.judged.saturating_sub(disputed.judged),
-            over: tally.over.saturating_sub(disputed.over),
-            missed: tally.missed.saturating_sub(disputed.missed),
-            ..*tally
-        },
-        None => *tally,
-    };
-    all.sketch.tallies().iter().map(undisputed).filter(|tally| tally.judged > 0)
+fn seen(window: &Window) -> Seen<'_> {
+    Seen {
+        requests: &window.sketch,
+        unread: window.unread,
+        disputed: &window.disputed,
+        seconds: window.seconds,
+        busy_seconds: window.verdicts.busy_seconds,
+        unreachable_seconds: window.unreachable_seconds,
+        coverage: window.coverage,
+        measured: Some(window.measured),
+    }
 }
 
 fn targets(all: &Window) -> Vec<TargetReport> {
-    let target = |tally: Tally| {
-        let allowed =
-            f64::from(1_000_000 - tally.target.quantile.0.min(999_999)) * tally.judged as f64 / 1e6;
-        TargetReport {
-            quantile: tally.target.quantile.share(),
-            target_ms: millis(tally.target.latency),
-            requests: tally.judged,
-            missed: tally.missed,
-            error_budget_left: 1.0 - tally.missed as f64 / allowed,
-            measured_ms: all.sketch.quantile(tally.target.quantile).map(millis),
-        }
+    let target = |tally: Tally| TargetReport {
+        quantile: tally.target.quantile.share(),
+        target_ms: millis(tally.target.latency),
+        requests: tally.judged,
+        missed: tally.missed,
+        error_budget_left: Spending::from(tally).budget_left(),
+        measured_ms: all.sketch.quantile(tally.target.quantile).map(millis),
     };
-    tallies(all).map(target).collect()
+    seen(all).undisputed().map(target).collect()
 }
 
-/// Whether a target is met only thanks to calls that the hosts did not count among those `served`.
-fn is_diluted(called: &Window, served: &Window) -> bool {
-    let measured = served.sketch.count() as f64 / served.coverage.max(f64::EPSILON);
-    let answered = called.sketch.count().saturating_sub(called.sketch.errors());
-    let share = measured.max(served.unread as f64) / answered.max(1) as f64;
-    tallies(called).filter(|it| !it.is_breach()).any(|it| {
-        let (missed, requests) = undiluted((it.missed, it.judged), share);
-        it.target.quantile.is_over(missed, requests)
-    })
+fn promises(account: &Account, ledger: &Ledger) -> Vec<PromiseReport> {
+    let as_called = |job| {
+        let at = account.services.binary_search_by_key(&called(job), |it| it.0).ok()?;
+        Some(&account.services[at].2)
+    };
+    // The history keeps no filters, so an earlier version may have had any.
+    let had_plain_filter =
+        |job: &Job| expected::changed(ledger, job) <= account.seconds.start && !names_spans(job);
+    let served = account.services.iter().filter(|(job, ..)| callee_of(*job).is_none());
+    let each = served.map(|(job, named, all)| {
+        promise(named, all, as_called(*job), !ledger.job(*job).is_some_and(had_plain_filter))
+    });
+    each.collect()
 }
 
-fn callers(called: &Window, served: &Window) -> CallersReport {
-    CallersReport {
-        diluted: is_diluted(called, served),
+fn promise(
+    named: &Named,
+    all: &Window,
+    called: Option<&Window>,
+    may_name_spans: bool,
+) -> PromiseReport {
+    let bounds = |may_count_more| Bounds::of(seen(all), called.map(seen), may_count_more);
+    let (bounds, undiluted) = (bounds(may_name_spans), bounds(false));
+    let kept = bounds.and_then(|it| it.kept());
+    let callers = |called: &Window| CallersReport {
+        diluted: kept != undiluted.and_then(|it| it.kept()),
         requests: called.sketch.count(),
         failed: called.sketch.errors(),
         disputed: called.disputed.iter().map(|tally| tally.missed).max().unwrap_or(0),
         coverage: called.coverage,
         targets: targets(called),
-    }
-}
-
-fn promises(account: &Account) -> Vec<PromiseReport> {
-    let as_called = |job| {
-        let at = account.services.binary_search_by_key(&called(job), |it| it.0).ok()?;
-        Some(&account.services[at].2).filter(|window| !window.sketch.is_empty())
     };
-    let served = account.services.iter().filter(|(job, ..)| callee_of(*job).is_none());
-    served.map(|(job, named, all)| promise(named, all, as_called(*job))).collect()
-}
-
-fn promise(named: &Named, all: &Window, called: Option<&Window>) -> PromiseReport {
-    let (requests, targets) = (&all.sketch, targets(all));
-    let callers = called.map(|called| callers(called, all));
-    let judged = targets.iter().chain(callers.iter().flat_map(|callers| &callers.targets));
-    let worst = judged.min_by(|a, b| a.error_budget_left.total_cmp(&b.error_budget_left));
     let (windows, bad_windows) = (all.verdicts.busy_seconds, all.verdicts.bad_seconds());
     let mut incidents = incidents_in(&named.name, &all.verdicts.spells);
     let incident_count = incidents.len();
-    // The requests that never arrived are taken to have come at the rate of the others.
-    let unreachable_seconds = all.unreachable_seconds;
-    let lost = unreachable_seconds.saturating_mul(requests.count()).div_ceil(windows.max(1));
-    let [is_breach, may_have_missed] = [(0, 0), (all.unread, lost)].map(|(unread, lost)| {
-        requests.tallies().iter().any(|it| {
-            let missed = it.missed.saturating_add(unread).saturating_add(lost);
-            it.target
-                .quantile
-                .is_over(missed, requests.promised(it, all.unread).saturating_add(lost))
-        })
-    });
-    let is_breach = is_breach || called.into_iter().flat_map(tallies).any(|it| it.is_breach());
-    let may_have_missed = may_have_missed || callers.as_ref().is_some_and(|it| it.diluted);
-    let has_every_target = requests.tallies().len() < MAX_TALLIES;
-    let is_known = is_breach || has_every_target && !may_have_missed;
     PromiseReport {
         job: named.name.clone(),
         promise: named.promise.to_string(),
-        kept: worst.filter(|_| is_known).map(|_| !is_breach),
-        requests: requests.count(),
-        failed: requests.errors(),
+        kept,
+        misses: bounds.map(figures::misses),
+        requests: all.sketch.count(),
+        failed: all.sketch.errors(),
         unread: all.unread,
-        unreachable_seconds,
-        good_share: worst.map(|worst| 1.0 - worst.missed as f64 / worst.requests as f64),
-        error_budget_left: worst.map(|worst| worst.error_budget_left),
+        unreachable_seconds: all.unreachable_seconds,
+        good_share: bounds.map(|it| it.at_best.good_share()),
+        error_budget_left: bounds.map(|it| it.at_best.budget_left()),
         windows,
         bad_windows,
         good_window_share: (windows > 0).then(|| 1.0 - bad_windows as f64 / windows as f64),
-        source: Source::of(all.at_port, requests.count()),
+        source: Source::of(all.at_port, all.sketch.count()),
         coverage: all.coverage,
-        targets,
+        targets: targets(all),
         incident_count,
-        callers,
+        callers: called.filter(|it| !it.sketch.is_empty() || it.coverage < 1.0).map(callers),
         incidents: incidents.split_off(incident_count.saturating_sub(INCIDENTS_OF_A_JOB)),
     }
 }
@@ -238,46 +214,7 @@ fn batch(attempts: Attempts) -> BatchReport {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use tailbound_model::{Quantile, Target};
-    use tailbound_sketch::Recorder;
-
     use super::*;
-
-    fn window(good: u64, hung: u64, coverage: f64) -> Window {
-        let target = Target { quantile: Quantile(950_000), latency: Duration::from_millis(200) };
-        let mut recorder = Recorder::new(&[target]);
-        (0..good).for_each(|_| recorder.record(target.latency / 2, false));
-        (0..hung).for_each(|_| recorder.record(target.latency * 40, true));
-        Window {
-            start: 0,
-            seconds: 20,
-            sketch: recorder.take(),
-            at_port: 0,
-            unread: 0,
-            coverage,
-            measured: 20.0 * coverage,
-            verdicts: Default::default(),
-            short: false,
-            unreachable_seconds: 0,
-            disputed: Box::default(),
-        }
-    }
-
-    #[test]
-    fn calls_that_the_hosts_leave_out_do_not_make_up_for_hung_ones() {
-        let promise = serde_json::json!({"targets": [], "rate": 1});
-        let named = serde_json::json!({"name": "web", "promise": promise, "from": 0, "seen": 0});
-        let named = serde_json::from_value(named).unwrap();
-        let kept = |counted, coverage, hung| {
-            let called = window(1000 - hung, hung, 1.0);
-            super::promise(&named, &window(counted, 0, coverage), Some(&called)).kept
-        };
-        assert_eq!([kept(66, 1.0, 34), kept(33, 0.5, 34), kept(0, 1.0, 34)], [None; 3]);
-        assert_eq!([kept(99, 1.0, 1), kept(966, 1.0, 34), kept(483, 0.5, 34)], [Some(true); 3]);
-        assert_eq!([kept(950, 1.0, 50), kept(5000, 1.0, 51)], [Some(true), Some(false)]);
-    }
 
     #[test]
     fn a_list_of_incidents_that_is_cut_short_says_from_when_it_is_complete() {

@@ -74,7 +74,7 @@ fn a_report_must_add_up_and_list_each_breach() {
 
 #[test]
 fn a_report_has_no_verdict_only_if_seconds_without_requests_could_change_it() {
-    let is_caught = |to: u64, unreachable: u64, kept: Option<bool>| {
+    let is_caught = |to: u64, unreachable: u64, most: u64, kept: Option<bool>| {
         let failed = broken(|story| {
             for start in 0..150 {
                 read(story, END + 1.0, "service", &json!({ "start": start, "count": 200 }));
@@ -82,13 +82,15 @@ fn a_report_has_no_verdict_only_if_seconds_without_requests_could_change_it() {
             let promise = json!({
                 "job": "service", "requests": 30_000, "targets": [{ "missed": 0 }],
                 "bad_windows": 0, "kept": kept, "unreachable_seconds": unreachable,
+                "misses": { "most": most }, "coverage": 1.0, "unread": 0,
             });
             let report = json!({ "from": 0, "to": to, "promises": [promise] });
             story.answer(END + 2.0, Request::get("/v1/report"), 200, report);
         });
         failed.contains(&"reports")
     };
-    assert!(!is_caught(152, 1, Some(true)) && is_caught(152, 1, None));
-    assert!(!is_caught(152, 2, None) && is_caught(152, 2, Some(true)));
-    assert!(is_caught(151, 2, None));
+    assert!(!is_caught(152, 1, 200, Some(true)) && is_caught(152, 1, 200, None));
+    assert!(!is_caught(152, 2, 400, None) && is_caught(152, 2, 400, Some(true)));
+    assert!(is_caught(151, 2, 400, None));
+    assert!(is_caught(152, 2, 200, Some(true)) && is_caught(152, 0, 400, None));
 }
