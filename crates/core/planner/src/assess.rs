@@ -339,6 +339,11 @@ impl<'a> Survey<'a> {
             (_, Some(cause)) => {
                 (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {cause}"))
             }
+            _ if self.fleet.rations.in_breach.contains(&job.id) => {
+                let reason =
+                    format!("late or failed requests are still ending; {}", describe(worst));
+                (PromiseState::AtRisk, reason)
+            }
             _ if replicas.iter().filter_map(Replica::doubt).any(|it| it != Doubt::Unread) => (
                 PromiseState::Unmeasured,
                 format!("by the requests that were seen, {}", describe(worst)),

@@ -144,13 +144,19 @@ impl Bounds {
         let mut targets = Vec::from_iter(targets);
         targets.sort_unstable_by_key(|it| it.quantile);
         targets.dedup_by_key(|it| it.quantile);
+        // Quantiles that were promised one after another have different requests.
+        let is_partial = |it: &Target| {
+            let tally = hosts.requests.tally_of_quantile(*it);
+            hosts.requests.promised(&tally, hosts.unread) < hosts.requests.count()
+        };
+        let join = if targets.iter().any(is_partial) { u64::saturating_add } else { u64::max };
         let worst = |target| at_worst(target, hosts, callers, may_count_more);
         let worst = Vec::from_iter(targets.into_iter().map(worst));
 
         let least = sides().map(|side| side.requests.least_missed(side.disputed)).max()?;
         Some(Self {
             least,
-            most: worst.iter().map(|it| it.missed).fold(least, u64::max),
+            most: worst.iter().map(|it| it.missed).fold(0, join).max(least),
             at_best,
             at_worst: worst.into_iter().chain([at_best]).max_by(Spending::by_harm)?,
         })

@@ -11,13 +11,13 @@ mod evidence;
 mod slack;
 mod weights;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use evidence::Evidence;
 use slack::Slack;
 use tailbound_ledger::{Host, HostId, Job};
 use tailbound_model::{JobId, Mono, Promise};
-use tailbound_sketch::Series;
+use tailbound_sketch::{Series, Tally};
 use tailbound_wire::Budget;
 use weights::{Learner, Weights};
 
@@ -39,6 +39,9 @@ const UNLIMITED: f32 = 3.0;
 pub struct Rations {
     services: BTreeMap<JobId, f32>,
     pub(crate) weights: Weights,
+    /// The services whose latest two seconds were surely bad. A host judges a late request in the second
+    /// in which it became overdue, so only this shows a backlog that is still draining.
+    pub(crate) in_breach: BTreeSet<JobId>,
 }
 
 impl Rations {
@@ -68,6 +71,8 @@ struct Account {
     calls_entered: Mono,
     evidence: Evidence,
     slack: Slack,
+    /// How many of the latest seconds in a row were surely over a target.
+    bad_for: u32,
 }
 
 impl Account {
@@ -79,6 +84,10 @@ impl Account {
         let is_charged = |(_, missed): &(_, u64)| *missed > 0 && may_be_harm();
 
         let requests = second.requests();
+        let is_bad = |it: &Tally| {
+            it.missed >= it.target.quantile.convincing(requests.promised(it, second.unread()))
+        };
+        self.bad_for = if requests.tallies().iter().any(is_bad) { self.bad_for + 1 } else { 0 };
         self.slack.add(requests, promise, pressure.unwrap_or(0.0));
         let misses = requests.tallies().iter().map(|it| (it.target.quantile, it.missed));
         let count = requests.count().saturating_add(second.unread());
@@ -148,6 +157,7 @@ impl Budgets {
         Rations {
             services: all.filter(|(_, ration)| *ration < UNLIMITED).collect(),
             weights: self.learner.weights.clone(),
+            in_breach: self.accounts.iter().filter(|it| it.1.bad_for > 1).map(|it| *it.0).collect(),
         }
     }
 

@@ -205,3 +205,22 @@ fn a_change_that_replaces_no_replica_gives_a_dead_service_no_probation() {
     world.run(1);
     assert_eq!(world.survey().assess(world.job("web")).state, Some(PromiseState::Broken));
 }
+
+#[test]
+fn a_backlog_that_is_still_draining_is_not_holding() {
+    let mut world = World::new(3, 8.0);
+    world.programs.insert("web", HEALTHY);
+    world.accept("web web; promise = 'p99 under 25 ms at 300 rps'; replicas = 3");
+    world.run(60);
+    let targets = world.job("web").spec().template.promise.clone().unwrap().targets;
+    let mut budgets = tailbound_planner::Budgets::default();
+    let states = [0, 50, 50, 50, 0, 4, 4].map(|late| {
+        let mut second = tailbound_sketch::Recorder::new(&targets);
+        second.record_many(targets[0].latency / 2, false, 300);
+        second.record_many(targets[0].latency * 100, false, late);
+        budgets.enter(&world.survey(), |_| tailbound_sketch::Series::of_spans(second.summary()));
+        world.fleet.rations = budgets.rations().into();
+        world.survey().assess(world.job("web")).state == Some(PromiseState::Holding)
+    });
+    assert_eq!(states, [true, true, false, false, true, true, true]);
+}

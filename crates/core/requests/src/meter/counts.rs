@@ -21,6 +21,17 @@ impl Counts {
         self.take_older(Mono(u64::MAX), most)
     }
 
+    /// Likewise of the newest.
+    pub fn take_newest(&mut self, most: u64) -> u64 {
+        let mut taken = 0;
+        while let Some((_, count)) = self.0.back_mut().filter(|_| taken < most) {
+            let part = (*count).min(most - taken);
+            (*count, taken) = (*count - part, taken + part);
+            self.0.pop_back_if(|(_, count)| *count == 0);
+        }
+        taken
+    }
+
     pub fn take_one(&mut self) -> bool {
         self.take(1) == 1
     }

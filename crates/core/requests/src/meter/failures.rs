@@ -1,8 +1,8 @@
 //! Raising the port's failures to those that spans show, by number alone.
 //!
 //! A span's failure may be a miss that the port has counted. So the misses lie between the larger of the
-//! two series' and their sum. The larger is recorded, and the rest of the sum is unread. Only the misses
-//! that the port has counted since about the span's start can be its own.
+//! two series' and their sum. The larger is recorded, and the rest of the sum is unread. A request that the
+//! service has ended was in its handler by then. One whose client left may reach its handler at any time.
 
 use std::time::Duration;
 
@@ -13,8 +13,6 @@ use crate::{Exchange, Limits, Outcome};
 
 /// How long after the port has counted a miss its span may come, as that of a hung request does.
 const MEMORY: Duration = Duration::from_secs(300);
-/// How long after a request has gone unanswered its span may start, since it may still be in a queue.
-const QUEUED: Duration = Duration::from_secs(15);
 /// A span starts before its request is answered, by a clock that may be this far ahead.
 const AHEAD: Duration = Duration::from_millis(500);
 /// How long a failure waits for a request that it can be recorded with.
@@ -44,9 +42,10 @@ impl Pace {
 
 #[derive(Debug, Default)]
 pub(super) struct Failures {
-    /// The port's requests that no span's failure has been set against: those with no good answer, and
-    /// those of each pace but the good.
+    /// The port's requests that no span's failure has been set against: those that the service failed,
+    /// those that ended with no answer, and those of each pace but the good.
     failed: Counts,
+    unanswered: Counts,
     late: [Counts; 2],
     /// Failures that the port has not counted, by the pace of the request that each is taken to be.
     owed: [Counts; 3],
@@ -54,8 +53,10 @@ pub(super) struct Failures {
 
 impl Failures {
     pub fn add_exchange(&mut self, now: Mono, exchange: &Exchange, limits: Limits) {
-        if exchange.outcome != Outcome::Answered {
+        if exchange.outcome == Outcome::Failed {
             self.failed.add(now, 1);
+        } else if exchange.outcome != Outcome::Answered {
+            self.unanswered.add(now, 1);
         } else if let Some(late) = self.late.get_mut(Pace::of(exchange, limits) as usize) {
             late.add(now, 1);
         }
@@ -63,7 +64,7 @@ impl Failures {
 
     /// So many of the agent's own checks have failed, whose spans may look like requests'.
     pub fn add_checks(&mut self, now: Mono, count: u64) {
-        self.failed.add(now, count);
+        self.unanswered.add(now, count);
     }
 
     /// The port has seen so many requests fail after it had counted them as good.
@@ -75,8 +76,12 @@ impl Failures {
     /// Takes a failed span of a task whose port `reads_errors` or not. Returns whether it may be one
     /// more miss than is recorded.
     pub fn add_span(&mut self, now: Mono, timed: &Timed, reads_errors: bool) -> bool {
-        if self.failed.take_one_since(timed.start() - QUEUED) {
-            return !(reads_errors && timed.span.status == Status::BadAnswer);
+        let was_read = reads_errors && timed.span.status == Status::BadAnswer;
+        if self.failed.take_one_since(timed.start() - AHEAD)
+            || self.unanswered.take_one()
+            || was_read && self.failed.take_one()
+        {
+            return !was_read;
         }
         let pace = self.late.iter_mut().position(|it| it.take_one_since(timed.start() - AHEAD));
         self.owed[pace.unwrap_or(Pace::Good as usize)].add(now, 1);
@@ -97,7 +102,8 @@ impl Failures {
     /// Gives up on the failures that have found no request `by` then, and counts those that are not
     /// unread already.
     pub fn expire(&mut self, by: Mono) -> u64 {
-        self.late.iter_mut().chain([&mut self.failed]).for_each(|it| _ = it.expire(by - MEMORY));
+        let misses = self.late.iter_mut().chain([&mut self.failed, &mut self.unanswered]);
+        misses.for_each(|it| _ = it.expire(by - MEMORY));
         self.owed.each_mut().map(|it| it.expire(by - PATIENCE))[Pace::Good as usize]
     }
 }

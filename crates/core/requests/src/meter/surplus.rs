@@ -27,8 +27,13 @@ pub(super) struct Surplus {
 impl Surplus {
     pub fn add(&mut self, now: Mono, requests: u64, open: u64, spans: u64) {
         self.open = open;
-        self.requests.add(now, requests - self.spans.take(requests));
         self.spans.add(now, spans - self.requests.take(spans));
+        // The oldest are left, so that a small surplus grows old beside busy traffic.
+        self.requests.add(now, requests - self.spans.take_newest(requests));
+        if self.spans.total() <= open {
+            let awaited = self.spans.take(open);
+            self.spans.add(now, awaited);
+        }
         self.requests.expire(now - MEMORY);
     }
 

@@ -100,7 +100,7 @@ impl Talk<'_> {
     /// The client has gone on without an answer to what is at `place`, which may have needed none.
     pub fn pass_over(&mut self, place: usize) {
         let ask = &self.asks.queue[place];
-        if ask.expects != Expects::No && ask.ending(self.at).took > self.port.limit {
+        if ask.expects != Expects::No && ask.ending(self.at).took > self.port.tightest {
             self.lose(place);
         } else {
             self.asks.queue.remove(place);
@@ -151,7 +151,9 @@ impl Talk<'_> {
         while let Some(ask) = self.asks.queue.front() {
             let is_goodbye = ask.may_be_goodbye && ask.ending(self.at).took <= self.port.limit;
             let was_sending = !ask.prelude && self.at.since(ask.since) < DAWDLING;
-            if is_goodbye {
+            if is_goodbye && ask.ending(self.at).took > self.port.tightest {
+                self.lose(0);
+            } else if is_goodbye {
                 self.asks.queue.pop_front();
             } else if ask.is_interleaved && ask.may_be_over() && closer != Closer::Client {
                 // A stream that has no status has failed.

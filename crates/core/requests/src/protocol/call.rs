@@ -33,6 +33,8 @@ pub(crate) struct Call {
     grpc: Option<bool>,
     /// How many microseconds its caller will wait.
     timeout: Option<NonZeroU32>,
+    /// Whether a header that could not be read may have said that.
+    pub(super) may_have_timeout: bool,
 }
 
 /// The microseconds in a `grpc-timeout`, unless they are very many.

@@ -27,6 +27,7 @@ const MAX_CONCURRENT_STREAMS: [u8; 2] = [0, 3];
 const INITIAL_WINDOW_SIZE: [u8; 2] = [0, 4];
 const NO_ERROR: [u8; 4] = [0; 4];
 const REFUSED_STREAM: [u8; 4] = [0, 0, 0, 7];
+const CANCEL: [u8; 4] = [0, 0, 0, 8];
 const DEADLINE_EXCEEDED: u64 = 4;
 
 /// The sides, by who sends.
@@ -172,6 +173,17 @@ fn is_expired(place: usize, talk: &mut Talk<'_>) -> bool {
     })
 }
 
+/// Takes a timeout as the service's failure, unless it may be a short deadline that could not be read.
+fn mark_timed_out(place: usize, talk: &mut Talk<'_>) {
+    let (at, loosest) = (talk.at, talk.port.limit);
+    match talk.queue().get_mut(place) {
+        Some(ask) if ask.call.may_have_timeout && at.since(ask.record.opened) < loosest => {
+            ask.may_be_bad = true;
+        }
+        _ => talk.mark_failed(place),
+    }
+}
+
 /// A frame's body, once all of it has come.
 fn body(frame: Frame, data: Data<'_>) -> Result<&[u8], Step> {
     data.seen.get(HEADER_BYTES..HEADER_BYTES + frame.length).ok_or(Step::Need)
@@ -206,6 +218,10 @@ impl Http2 {
             RST_STREAM if side == CLIENT || is_expired(place, talk) => talk.abandon(place),
             RST_STREAM if self.is_excess(place) && body(frame, data)? == REFUSED_STREAM => {
                 talk.decline(place)
+            }
+            RST_STREAM if body(frame, data)? == CANCEL => {
+                mark_timed_out(place, talk);
+                talk.finish(place);
             }
             RST_STREAM => talk.fail(place),
             GOAWAY if side == SERVICE => self.go_away(frame, data, talk)?,
@@ -271,6 +287,7 @@ impl Http2 {
         (ask.id, ask.complete) = (first.stream, first.has(END_STREAM));
         (ask.call, ask.may_be_excluded) = (Call::new(grpc, timeout), may_be_excluded);
         (ask.is_interleaved, ask.is_hedge) = (true, is_hedge);
+        ask.call.may_have_timeout = !is_read && timeout.is_none() && grpc != Some(false);
         Ok(())
     }
 
@@ -314,7 +331,9 @@ impl Http2 {
             talk.abandon(place);
             return Ok(());
         }
-        if failed {
+        if timed_out {
+            mark_timed_out(place, talk);
+        } else if failed {
             talk.mark_failed(place);
         }
         if first.has(END_STREAM) || stream {

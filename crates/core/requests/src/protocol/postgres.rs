@@ -58,11 +58,14 @@ impl Cancels {
         self.0.push_front((process, at));
     }
 
-    /// When a query that came at `opened` was cancelled. Any request will do if its `process` is unknown.
-    fn take(&mut self, process: Option<Process>, opened: Mono) -> Option<Mono> {
-        let fits =
-            |&(named, at): &(Process, Mono)| at >= opened && process.is_none_or(|it| it == named);
+    /// When the query of `process` that came at `opened` was cancelled.
+    fn take(&mut self, process: Process, opened: Mono) -> Option<Mono> {
+        let fits = |&(named, at): &(Process, Mono)| at >= opened && named == process;
         self.0.remove(self.0.iter().rposition(fits)?).map(|(_, at)| at)
+    }
+
+    fn has_any_since(&self, opened: Mono) -> bool {
+        self.0.front().is_some_and(|(_, at)| *at >= opened)
     }
 }
 
@@ -180,8 +183,13 @@ impl Framing for Postgres {
                     return Step::Stop(Lost::Mute);
                 }
                 let opened = Some(ask.record.opened).filter(|_| code == Some(CANCELLED));
-                match opened.and_then(|opened| talk.port.cancels.take(self.process, opened)) {
+                let (cancels, process) = (&mut talk.port.cancels, self.process);
+                // A timeout has the same code, and a cancel names a process by a word of its login.
+                let is_open =
+                    process.is_none() && opened.is_some_and(|it| cancels.has_any_since(it));
+                match opened.and_then(|opened| cancels.take(process.unwrap_or_default(), opened)) {
                     Some(at) => talk.cancel_next(at),
+                    None if is_open => talk.mark_error(None),
                     None => talk.mark_error(blame),
                 }
             }

@@ -181,6 +181,18 @@ fn a_call_that_ends_at_its_callers_deadline_is_one_that_its_caller_left() {
 }
 
 #[test]
+fn a_timeout_within_the_target_is_unknown_if_its_callers_deadline_cannot_be_read() {
+    let ended = |at, ending: &[u8]| {
+        Wire::old().ask(0, call(1, CALL_AGAIN, 1)).reply(at, ending).requests(999)
+    };
+    let status = |code: &[u8]| frame(1, 5, 1, &[b"\x88\x00\x0bgrpc-status\x01", code].concat());
+    for ending in [frame(3, 0, 1, &[0, 0, 0, 8]), status(b"4")] {
+        assert_eq!([ended(30, &ending), ended(80, &ending)], ["~", "80!"]);
+    }
+    assert_eq!([ended(30, &frame(3, 0, 1, &[0, 0, 0, 2])), ended(30, &status(b"2"))], ["30!"; 2]);
+}
+
+#[test]
 fn a_reset_after_a_streams_first_message_fails_it_unless_a_status_came_first() {
     let begun = |messages| {
         let mut wire = called(1);

@@ -284,6 +284,21 @@ fn postgres_errors_are_the_callers_or_the_services_or_unknown() {
 }
 
 #[test]
+fn a_cancel_is_not_guessed_to_be_of_a_connection_whose_login_was_not_seen() {
+    let timed_out = |is_any_cancelled| {
+        let mut wire = Wire::old();
+        wire.ask(1000, b"Q\0\0\0\x05\0");
+        let (port, sequences) = (wire.client_port, wire.sequences);
+        if is_any_cancelled {
+            wire.reopen(1020).ask(1020, b"\0\0\0\x10\x04\xd2\x16\x2e\0\0\0\x08word");
+        }
+        (wire.client_port, wire.sequences) = (port, sequences);
+        wire.reply(1022, postgres_error("57014")).requests(1999)
+    };
+    assert_eq!([timed_out(true), timed_out(false)], ["~", "22!"]);
+}
+
+#[test]
 fn a_query_that_its_caller_cancels_in_time_counts_for_nothing() {
     let cancelled = |at, process: u8| {
         let mut wire = querying();

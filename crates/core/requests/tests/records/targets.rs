@@ -49,3 +49,13 @@ fn a_request_between_two_targets_is_no_stall_while_others_are_answered() {
         );
     }
 }
+
+#[test]
+fn a_tiny_unreadable_message_whose_client_leaves_between_two_targets_is_unknown() {
+    let left = |at| {
+        let mut wire = Wire::open();
+        wire.promise(Limits { tightest: LIMIT, loosest: 10_000 * MS });
+        wire.ask(0, [1; 4]).flag(at, false, RST).requests(2000)
+    };
+    assert_eq!([left(20), left(1000)], ["", "~"]);
+}

@@ -71,6 +71,15 @@ fn a_target_that_held_briefly_is_not_charged_with_the_months_gaps() {
 }
 
 #[test]
+fn the_misses_of_quantiles_that_followed_each_other_are_all_within_the_most() {
+    let mut all = requests(90, 10, 0);
+    let mut later = Recorder::new(&[Target { quantile: Quantile::P50, ..TARGET }]);
+    later.record_many(TARGET.latency * 2, false, 7);
+    all.merge(&later.summary());
+    assert_eq!(Bounds::of(seen(&all, 10, 0), None, false).unwrap().most, 17);
+}
+
+#[test]
 fn misses_that_only_one_side_saw_add_up_and_those_that_both_saw_do_not() {
     let verdict = |hosts, callers| kept(seen(&hosts, 10, 0), Some(seen(&callers, 10, 0)));
     assert_eq!(verdict(requests(992, 8, 0), requests(992, 8, 0)), Some(true));
