@@ -1,0 +1,51 @@
+# The least and the most misses
+
+Bugs: KEPT-1, WEB-25, XCA-2, GFI-3, STR-6, PRO-2, WEB-1, the verdicts of SGS-1 and SGS-3, and CON-5, CLT-3, CL5-2, TF-1 and TF-7.
+
+## The problem
+
+Model testers found `kept` while 137 of 1,222 requests failed behind a dead agent, and `holding` for 20 s behind a dead gateway. The report judged the requests that it had counted, and
+eight qualified verdicts, such as `kept where measured`, hinted at the rest. The API said `kept: true` for two of them. The live state knew of a proxy only by the misses that it reported.
+
+## The design
+
+`sketch/src/bounds.rs` gives the least and the most misses from what the hosts and the callers saw. The report, `status`, the dashboard and the metrics show its result, and the callers' part of the live
+state uses it too. Each proxy names itself and its jobs in its report every second, so that silence differs from idleness.
+
+## How many requests came in a gap
+
+No system can know. Two runs that differ only in the traffic of an unmeasured second leave the same record, so any finite bound is an assumption. These options were worked out, and only the last was built:
+
+| Assumed rate | A gap of 7 s, under p99 | Why not |
+|---|---|---|
+| None, so any gap is unknown | Every month with an agent's restart is unknown | Useless |
+| The promised rate | A service with 0.1 requests a second and a promise of 1,000 has 7,000 possible misses, and 2,600 allowed in a month | Quiet services are never kept |
+| The period's mean | Under steady traffic the clients' count is above the bound half of the time. A service that is idle for three quarters of the period is four times too low | Not a bound |
+| Twice the mean of the seconds that had requests | Kept over 24 minutes or more | A burst of over twice that, inside the gap, is beyond the bound |
+
+## Misses that both sides may have seen
+
+The larger of the hosts' and the callers' misses is the least. Taking it for the most too let each side spend a whole budget (XCA-2). The plain sum would leave every routed service unknown that spends over half of its budget.
+So the hosts' misses are added only up to the number of requests that the callers did not judge. That settles late answers. It does not settle failures: a proxy's count does not say whether a failed call reached a host.
+
+Letting the callers' counts stand in for a dead agent's was rejected. It needs the share of the traffic that passes no proxy, and the gap hides that.
+
+## Costs
+
+- A short period with any gap is `unknown`. That includes a service's first minutes, if its first second was not covered.
+- A routed service whose failures use between half and all of its budget is `unknown`.
+- One faulty calling host now makes a promise `at_risk`. Before, its clients' misses were dropped.
+- A gateway that is retired beside another keeps its jobs `at_risk` for 5 minutes. Nothing tells a retirement from a death.
+- Each proxy sends its name and its jobs' numbers every second, and judging a job looks up each of its proxies.
+- On a connection that is older than the agent, a PostgreSQL timeout that coincides with any cancel is unknown, and so is a gRPC timeout within the target.
+
+## What packets cannot settle
+
+| Bug | The two cases that look the same | What is counted |
+|---|---|---|
+| LIM-4 | On an old connection, a client with one request in flight and one with several, if each sends its next at once | The time to the next reply. Calling it unknown would leave every busy pool unmeasured after an agent's restart |
+| FIG-21 | A gRPC client that waits for an answer and one that pauses, before each cancels | A failure, which is never falsely good |
+| RFG-2 | A service that writes full packets slowly and a narrow link, while acknowledgements keep coming | The link's time. Calling it unknown would leave a file server unmeasured for its slow clients |
+| STR-7 | A request that was lost on its way and one that was never sent | Nothing, unless a proxy sent it |
+
+The matching in `requests/src/meter/failures.rs` stays. Without it a service under TLS could never be `broken` by the errors in its spans.
