@@ -36,6 +36,9 @@ pub const ADDED: &[Added] = &[
     (2, "Release", "ran_badly"),
     (3, "Point", "total"),
     (3, "Job", "shared_limit"),
+    (3, "Ties", "silent_proxies"),
+    (3, "EventKind", "ProxySilent"),
+    (3, "EventKind", "ProxyCleared"),
 ];
 
 /// The version of this program.
