@@ -16,4 +16,4 @@ cgroups are, and an agent with a new task folder ends their tasks before it star
 
 **Left.** Without cgroups, or if the volume disk is mounted only after the agent has started, only the keeper ends the old tasks.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Later.** [Release 0.6.0 changed the mechanism](../whose-process.md).

@@ -20,6 +20,4 @@ An alarm in the task itself was ruled out, since programs use that signal.
 
 **Left.** The task runs on until an agent is back. If the keeper is dead, and its reaper is paused from the limit until the exit, the exit code still stands.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
-
-**Expected failure.** `tests/known-bugs/moves/host-10-task-outlasts-its-timeout.py` shows a part of what is open.
+**Later.** [Release 0.6.0 changed the mechanism](../missing-evidence-on-hosts.md).

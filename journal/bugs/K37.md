@@ -26,6 +26,4 @@ fit. A new user for every job would need no memory, but a job that runs again co
 **Left.** Two jobs of c88506b that share a user and both have volumes go on sharing it. Changing the owner of a volume's files needs its replica stopped and root walking a
 tree that the other job can change meanwhile. That is possible, and was not built.
 
-## Still open
-
-The [known issues](../../docs/known-issues.md) list what is left.
+**Later.** [Release 0.6.0 changed the mechanism](../users-from-a-counter.md).

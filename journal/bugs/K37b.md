@@ -4,4 +4,4 @@
 
 **How it showed.** Ten minutes after a job ends, another can get its user, and so own what it left outside its folders.
 
-**State: open,** judged by reading. K37 has the attempt. It is in the [known issues](../../docs/known-issues.md).
+**Later.** [Release 0.6.0 changed the mechanism](../users-from-a-counter.md).

@@ -4,4 +4,7 @@
 
 **How it showed.** It has not been run. Calls that later kernels add are allowed, and so are sockets to the hypervisor.
 
-**State: open,** judged by reading. The default in the agent's `container/confine.rs` is still to allow. It is in the [known issues](../../docs/known-issues.md).
+**Fix.** The filter allows the calls in `container/allowed-calls.txt`, and four families of sockets. The list began as that of podman's default filter, without what needs a capability, and with the calls of later kernels that ordinary programs use.
+Any other call fails with `ENOSYS`, on which C libraries try an older one. `EPERM` there broke containers on Docker when glibc began to use `clone3` and `faccessat2`.
+
+**Cost.** A program that needs another call must run without an image. On 32-bit x86, `socketcall` hides the family from any filter.

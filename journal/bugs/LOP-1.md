@@ -6,4 +6,4 @@
 
 **Cause.** The helper killed only the command's process group. Without cgroups nothing else knows the command's session.
 
-**Open,** with no expected failure. A fix was written and [not landed](../unlanded-fixes.md).
+**Later.** [Release 0.6.0 changed the mechanism](../whose-process.md).

@@ -6,4 +6,4 @@
 
 **Cause.** The records of the tasks' sessions are in the temporary folder, and were not locked against tmpfiles as the task folder and the volumes are.
 
-**Open,** with no expected failure. A fix was written and [not landed](../unlanded-fixes.md).
+**Later.** [Release 0.6.0 changed the mechanism](../whose-process.md).

@@ -6,4 +6,4 @@
 
 **Cause.** An earlier fix of this round left a copy of the exec helper in the container's pid namespace. Its command line had all of the command's words.
 
-**Open,** with no expected failure. A fix was written and [not landed](../unlanded-fixes.md).
+**Fix.** The helper gets the command's words in its environment, which the job's user cannot read.

@@ -6,4 +6,4 @@
 
 **Cause.** The default place of the volumes goes by the caller's user, so root looked in `/var/lib`.
 
-**Open,** with no expected failure. A fix was written and [not landed](../unlanded-fixes.md).
+**Later.** [Release 0.6.0 changed the mechanism](../missing-evidence-on-hosts.md).

@@ -6,4 +6,4 @@
 
 **Cause.** The records of the tasks' sessions are in the temporary folder. The keeper went on with the old one, and nothing told the new agent of it.
 
-**Open,** with no expected failure. A fix was written and [not landed](../unlanded-fixes.md).
+**Later.** [Release 0.6.0 changed the mechanism](../whose-process.md).

@@ -6,4 +6,4 @@
 
 **Cause.** SIGCONT goes only to sessions that have records. See LOP-7.
 
-**Open,** with no expected failure.
+**Later.** [Release 0.6.0 changed the mechanism](../whose-process.md).

@@ -16,4 +16,4 @@
 
 **Rejected.** Asking the kernel who owns the listener would close that gap. But it would fail every replica that listens through another process, as `docker run -p` does.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Later.** [Release 0.6.0 changed the mechanism](../whose-process.md).

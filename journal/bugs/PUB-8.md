@@ -13,4 +13,4 @@ listens for OOM events on the task's group and on its parent: only the first sou
 
 **Left.** On v1, a task that an earlier agent started is judged by `memory.failcnt`, so one whose cache has touched its limit is still blamed.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Later.** [Release 0.6.0 changed the mechanism](../missing-evidence-on-hosts.md).

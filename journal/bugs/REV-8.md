@@ -23,4 +23,4 @@ Failed syncs of a log, and of the volumes' move at an upgrade, were dropped in s
 
 **Left.** A list of cgroups that fails still reads as an empty one.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Later.** [Release 0.6.0 changed the mechanism](../missing-evidence-on-hosts.md).

@@ -19,3 +19,5 @@ The tests are the one in `brand.rs` and, without root, `a_daemon_whose_parent_ha
 **Rejected.** Daemons write over their environment and close their descriptors. A main process that adopted orphans would keep them as zombies.
 
 **Left.** A daemon that was launched by the keeper of an earlier release, or that has changed that limit. An agent with a hard limit on locks cannot set the number.
+
+**Later.** [Release 0.6.0 changed the mechanism](../whose-process.md).

@@ -15,4 +15,4 @@ The manual gives the whole procedure.
 
 **Left.** The old folder is not found under a `--task-dir` that the new agent is not given. An agent without root finds it only if the data folder has the same path.
 
-**Expected failure.** `tests/known-bugs/moves/top-8-new-user-and-task-folder.py` shows a part of what is open.
+**Later.** [Release 0.6.0 changed the mechanism](../whose-process.md).

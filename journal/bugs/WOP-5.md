@@ -13,3 +13,5 @@
 **Cost and limits.** One query of the kernel and one small file for each fixed port. A daemon of a job that stopped under 0.4.0 counts as a stranger. Without cgroups, `agent-teardown` still misses such a daemon: see [RHS-4](RHS-4.md).
 
 **Rejected.** The listener's environment names its job, but many daemons overwrite that with their title.
+
+**Later.** [Release 0.6.0 changed the mechanism](../whose-process.md).

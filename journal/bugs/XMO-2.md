@@ -14,4 +14,4 @@
 
 **Rejected.** Noting nothing on hosts with cgroups. A replica can have a service manager start its daemon outside the cgroup, and that would block its successor.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Later.** [Release 0.6.0 changed the mechanism](../whose-process.md).

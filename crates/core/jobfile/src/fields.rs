@@ -100,6 +100,11 @@ pub(crate) const CHECK: &[Field] = &[
     field("timeout", Kind::Text, "How long one probe may take."),
     field("failures", Kind::Count(1, 1_000), "How many failures in a row fail the check.")
         .known_as(&["retries", "failure_threshold"]),
+    field(
+        "external",
+        Kind::Flag,
+        "For ready at a fixed port: a program outside the task may answer, as with docker run -p.",
+    ),
 ];
 
 pub(crate) const EXPOSE: &[Field] = &[

@@ -91,6 +91,7 @@ fn check(check: &Check) -> Value {
         "interval": time(check.interval),
         "timeout": time(check.timeout),
         "failures": check.failures,
+        "external": check.external.then_some(true),
     });
     match &check.probe {
         Probe::Http(path) => table["http"] = json!(path),

@@ -50,6 +50,7 @@ const fn default_check(interval_seconds: u64, timeout_seconds: u64) -> Check {
         interval: Duration::from_secs(interval_seconds),
         timeout: Duration::from_secs(timeout_seconds),
         failures: 3,
+        external: false,
     }
 }
 
@@ -369,6 +370,7 @@ fn check(node: &Node, ports: &Ports, defaults: Check) -> Result<Check, Error> {
         failures: check
             .read("failures", |node| node.count(1..=1_000))?
             .unwrap_or(defaults.failures),
+        external: check.read("external", |node| node.flag(" or false"))? == Some(true),
     })
 }
 

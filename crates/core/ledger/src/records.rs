@@ -10,6 +10,7 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, JobKey, TaskId, TaskState, UnixMillis};
+use tailbound_wire::UserNumber;
 
 use crate::{Conflict, Finished, HostId, Job, Ledger, Steady};
 
@@ -94,6 +95,9 @@ pub struct Record {
     job: Job,
     /// Those besides its run's failures.
     tasks: Vec<Finished>,
+    /// Absent if the job's user did not come from the counter.
+    #[serde(default)]
+    user: Option<UserNumber>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -161,6 +165,10 @@ impl Ledger {
         Some(self.records.read(name.as_str())?.job)
     }
 
+    pub(crate) fn recorded_user(&self, name: &JobKey) -> Option<Option<UserNumber>> {
+        Some(self.records.read(name.as_str())?.user)
+    }
+
     /// A copy in which the job with this name is revived, if it has only a record.
     pub fn revived(&self, name: &str) -> Option<Self> {
         let mut copy = self.has_only_record(name).then(|| self.clone())?;
@@ -219,7 +227,8 @@ impl Ledger {
             runs: job.runs[job.runs.len().saturating_sub(runs)..].into(),
             ..job.clone()
         };
-        self.records.write(self.stamp.steady, &Record { job, tasks });
+        let user = self.counted_user(job.name());
+        self.records.write(self.stamp.steady, &Record { job, tasks, user });
     }
 
     /// Puts a job back for another ten minutes. Its record's week begins again, so a file that keeps
@@ -230,7 +239,7 @@ impl Ledger {
         }
         let (record, now) = (self.records.read(name).ok_or(Conflict::Job)?, self.stamp.steady);
         self.records.write(now, &record);
-        let Record { mut job, mut tasks } = record;
+        let Record { mut job, mut tasks, .. } = record;
         job.ended = Some(now);
         if !job.good.is_empty() {
             let releases = job.good.iter().chain([&job.current]);
@@ -242,7 +251,7 @@ impl Ledger {
         for task in tasks {
             self.history.push(Finished { at: now, back: 0, ..task }, &mut job.finished);
         }
-        self.hold_user(job.name());
+        self.hold_user(job.name(), false);
         self.spec_bytes += job.spec_bytes();
         self.ended.push_back((now, job.id));
         self.job_ids.insert(job.name().clone(), job.id);

@@ -57,7 +57,14 @@ pub struct Answer {
 /// Asks whether `PORT` accepts a connection.
 pub fn port_check() -> Check {
     let timeout = Duration::from_secs(1);
-    Check { probe: Probe::Tcp, port: None, interval: EAGER_INTERVAL, timeout, failures: 1 }
+    Check {
+        probe: Probe::Tcp,
+        port: None,
+        interval: EAGER_INTERVAL,
+        timeout,
+        failures: 1,
+        external: false,
+    }
 }
 
 /// One repeating check.

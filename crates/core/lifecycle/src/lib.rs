@@ -33,8 +33,8 @@ use tailbound_wire::{
 
 pub use crate::copies::{CopyCheck, check_copy};
 use files::Files;
-pub use health::{Answer, Purpose, Reply};
-pub use limits::Reached;
+pub use health::{Answer, Purpose, Reply, port_check};
+pub use limits::{Lack, Reached};
 pub use load_search::{LoadSearch, Step, StepOutcome};
 pub use removals::{RemovalStep, Removals};
 use task::Task;

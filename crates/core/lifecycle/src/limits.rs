@@ -8,17 +8,29 @@ use tailbound_wire::Ending;
 pub struct Reached {
     /// Processes that were killed for want of memory.
     pub killed: u64,
-    /// Whether they were killed for the host's lack, with the task within its own limit.
-    pub host_ran_out: bool,
+    /// Whose lack that was.
+    pub lack: Lack,
     /// Processes and threads that could not start.
     pub refused: u64,
+}
+
+/// Whose memory ran out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Lack {
+    /// The task needed more than its limit.
+    #[default]
+    Own,
+    /// The task was within its limit.
+    Hosts,
+    /// The kernel tells only an agent that is there at the time.
+    Unknown,
 }
 
 impl Reached {
     /// Takes newer counts, but only as they double: each change is an entry in the log.
     pub(crate) fn update(&mut self, newer: Self) {
         if newer.killed > 0 {
-            self.host_ran_out = newer.host_ran_out;
+            self.lack = newer.lack;
         }
         for (held, newer) in [(&mut self.killed, newer.killed), (&mut self.refused, newer.refused)]
         {
@@ -46,15 +58,20 @@ impl Reached {
     /// Says whose lack of memory got the task, or part of it, `killed`.
     pub(crate) fn out_of_memory(self, killed: &str, template: &Template) -> String {
         let limit = template.memory;
-        match self.host_ran_out {
-            true => format!("its host ran out of memory: {killed} within its own limit of {limit}"),
-            false => format!("out of memory: {killed} at its limit of {limit}; raise `memory`"),
+        match self.lack {
+            Lack::Unknown => format!(
+                "out of memory: {killed} while its agent was down, at its limit of {limit} or for its host's lack"
+            ),
+            Lack::Hosts => {
+                format!("its host ran out of memory: {killed} within its own limit of {limit}")
+            }
+            Lack::Own => format!("out of memory: {killed} at its limit of {limit}; raise `memory`"),
         }
     }
 
-    /// The end of a batch task that lost a process for want of memory. The host's lack costs no retry.
+    /// The end of a batch task that lost a process for want of memory. Only its own lack costs a retry.
     pub(crate) fn verdict(self, template: &Template) -> Ending {
-        let verdict = if self.host_ran_out { Ending::Evicted } else { Ending::Failed };
+        let verdict = if self.lack == Lack::Own { Ending::Failed } else { Ending::Evicted };
         verdict(self.out_of_memory("killed", template))
     }
 }

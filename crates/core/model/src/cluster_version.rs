@@ -34,6 +34,9 @@ pub const ADDED: &[Added] = &[
     (2, "Host", "written_off"),
     (2, "Declaration", "unroutable"),
     (2, "Release", "ran_badly"),
+    (3, "Check", "external"),
+    (3, "Users", "counted"),
+    (3, "Record", "user"),
 ];
 
 /// The version of this program.

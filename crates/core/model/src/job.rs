@@ -270,6 +270,9 @@ pub struct Check {
     pub timeout: Duration,
     /// How many failures in a row fail the check.
     pub failures: u32,
+    /// Whether a program outside the task may answer at its fixed port.
+    #[serde(default)]
+    pub external: bool,
 }
 
 /// How a health check asks.

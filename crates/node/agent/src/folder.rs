@@ -4,15 +4,16 @@
 //! reach the data folder, and an agent whose data folder was emptied must still find its tasks.
 //!
 //! ```text
+//! cluster                      the cluster's certificate, for an agent of another user
 //! work/TASK/                   a task's working folder, which it owns
 //! private/setup                how the host was set up
 //! private/counted{,.older}     fingerprints of the latest exports of spans
 //! private/unforwarded/         exports that the collector has not taken yet
 //! private/unforwarded.lost     when each job last lost one
+//! private/sessions/            without cgroups, the session of each task
 //! private/speeds               what best-effort jobs use when they are free
 //! private/volume-disk          where the volumes' disk was mounted
 //! private/missing/VOLUME       keeps a replica from starting on half a copy of its data
-//! private/listeners-PORT       what a replica left listening at its fixed port
 //! private/learned              what the next agent could not learn again at tasks' ports
 //! private/unsent/START         measurements that a server lacks, by the agent's start
 //! private/unsent.spare-N       room for them on a full disk
@@ -230,6 +231,14 @@ impl Folder {
         self.0.join("private/setup")
     }
 
+    pub fn cluster(&self) -> PathBuf {
+        self.0.join("cluster")
+    }
+
+    pub fn sessions(&self) -> PathBuf {
+        self.0.join("private/sessions")
+    }
+
     pub fn counted(&self) -> PathBuf {
         self.0.join("private/counted")
     }
@@ -246,10 +255,6 @@ impl Folder {
 
     pub fn volume_disk(&self) -> PathBuf {
         self.0.join("private/volume-disk")
-    }
-
-    pub fn listeners(&self, port: u16) -> PathBuf {
-        self.0.join(format!("private/listeners-{port}"))
     }
 
     pub fn unsent(&self) -> PathBuf {

@@ -13,18 +13,17 @@
 
 mod accounts;
 mod awake;
-mod brand;
 mod container;
 mod delivery;
 mod disk;
 mod disk_watch;
 mod exec;
 mod folder;
+mod groups;
 mod inspection;
 mod keeper;
 mod latest;
 mod launch;
-mod leftovers;
 mod litter;
 mod load_test;
 mod logs;
@@ -114,9 +113,6 @@ pub enum Command {
     AgentExec {
         /// The host's task folder
         folder: PathBuf,
-        /// The program and its arguments
-        #[arg(last = true, required = true)]
-        command: Vec<String>,
     },
     /// Be process 1 of a container; started by its keeper
     #[command(hide = true)]
@@ -144,9 +140,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             teardown::run(name, data_dir, task_dir.as_deref(), with_volumes)
         }
         Command::AgentInit { bundle, name } => return container::init::run(&bundle, &name),
-        Command::AgentExec { folder, command } => {
-            return exec::helper::run(&Folder::at(folder), &command);
-        }
+        Command::AgentExec { folder } => return exec::helper::run(&Folder::at(folder)),
         Command::AgentReaper { folder } => return keeper::reaper::run(&Folder::at(folder)),
         Command::AgentRouter { folder, port, ipv6 } => {
             router::hold(&Folder::at(folder), port, ipv6)

@@ -6,14 +6,18 @@
 use std::{
     fs::{self, File},
     io::Read,
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
+    path::Path,
 };
 
 use anyhow::ensure;
 use rustix::process::geteuid;
 use tailbound_model::HostName;
 
-use crate::folder::{self, Folder, Setup};
+use crate::{
+    folder::{self, Folder, Setup},
+    keeper,
+};
 
 /// A real one has a certificate and a few paths.
 const MOST_SETUP_BYTES: u64 = 1 << 16;
@@ -33,33 +37,48 @@ pub fn check_gone(
     {
         return Ok(());
     }
-    for parent in folder::default_parents().chain([own.root().with_file_name("")]) {
-        // Only root can list or read these. Others know a host by its name and data folder alone.
-        let listed = fs::read_dir(&parent).into_iter().flatten().flatten().map(|it| it.path());
-        for other in listed.chain([parent.join(own.key())]).map(Folder::at) {
-            let Ok(owner) = other.private().metadata().map(|it| it.uid()) else { continue };
-            let is_same_host = || match read_setup(&other) {
-                Some(setup) => is_own_cluster(&setup.cluster),
-                None => other.key() == own.key(),
-            };
-            ensure!(
-                owner == geteuid().as_raw() || !other.is_named(name) || !is_same_host(),
-                "{name} last ran as user {owner}, and its tasks in {} would run twice. Stop that \
+    let in_parents =
+        folder::default_parents().chain([own.root().with_file_name("")]).flat_map(|parent| {
+            // Only root can list these. Others find a host by its name and data folder.
+            let listed = fs::read_dir(&parent).into_iter().flatten().flatten().map(|it| it.path());
+            listed.chain([parent.join(own.key())])
+        });
+    // A keeper or its reaper stays for as long as a task does, and shows anyone where its folder is.
+    for other in in_parents.chain(keeper::folders_in_use()).map(Folder::at) {
+        let Ok(owner) = other.private().metadata().map(|it| it.uid()) else { continue };
+        let is_same_host = || match cluster_of(&other) {
+            Some(cluster) => is_own_cluster(&cluster),
+            None => other.key() == own.key(),
+        };
+        ensure!(
+            owner == geteuid().as_raw() || !other.is_named(name) || !is_same_host(),
+            "{name} last ran as user {owner}, and its tasks in {} would run twice. Stop that \
                  agent, and as that user run `tailbound agent-teardown` with the --name, --data-dir \
                  and --task-dir that it had. That keeps the volumes, which you then move to where \
                  this agent has them",
-                other.root().display()
-            );
-        }
+            other.root().display()
+        );
     }
     Ok(())
 }
 
+/// Lets an agent of another user see whose tasks the folder holds.
+pub fn leave_name(own: &Folder, cluster: &str) {
+    let _the_disk_may_be_full = folder::overwrite(&own.cluster(), cluster.as_bytes())
+        .and_then(|()| fs::set_permissions(own.cluster(), fs::Permissions::from_mode(0o644)));
+}
+
+fn cluster_of(other: &Folder) -> Option<String> {
+    // Only root can read this, but release 0.5.0 wrote nothing else.
+    let setup = read(&other.setup()).and_then(|it| folder::decode_kept::<Setup>(&it).ok());
+    setup.map(|it| it.cluster).or_else(|| String::from_utf8(read(&other.cluster())?).ok())
+}
+
 /// Its owner may have put a link, a pipe or a huge file there.
-fn read_setup(folder: &Folder) -> Option<Setup> {
+fn read(path: &Path) -> Option<Vec<u8>> {
     let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
-    let file = File::options().read(true).custom_flags(flags).open(folder.setup()).ok()?;
+    let file = File::options().read(true).custom_flags(flags).open(path).ok()?;
     let mut bytes = Vec::new();
     file.take(MOST_SETUP_BYTES).read_to_end(&mut bytes).ok()?;
-    folder::decode_kept(&bytes).ok()
+    Some(bytes)
 }

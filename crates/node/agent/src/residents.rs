@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, ensure};
 use tailbound_guard::{Guard, Watched};
 use tailbound_isolation::{Isolation, TaskGroup, TaskKey};
-use tailbound_lifecycle::{Company, Exit, Memo, Overrun, Ports, Reached};
+use tailbound_lifecycle::{Company, Exit, Lack, Memo, Overrun, Ports, Reached};
 use tailbound_model::{JobId, Memory, Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
 use tailbound_wire::{Assignment, Notice, VolumeId};
@@ -25,9 +25,9 @@ use crate::{
     folder::{self, Folder},
     keeper::{self, Aftermath, Launch},
     launch::{self, Launcher},
-    leftovers::{self, Strangers},
     logs::Retention,
     ports::{Claim, PortRange},
+    probe::Owner,
     record::Record,
     router::Router,
     spent::Spent,
@@ -63,10 +63,6 @@ struct Tenant {
     is_held: bool,
     /// Whether this agent has seen a process of it.
     has_run: bool,
-    /// Whether this agent has seen its latest process run, and has yet to see it end.
-    is_running: bool,
-    /// At its latest launch. They are unknown if that was an earlier agent's.
-    strangers: Option<Strangers>,
     /// Whether a launch may have opened its volumes, and what it left there is still to be noted.
     has_open_volumes: bool,
     /// Whether its latest launch was an earlier agent's.
@@ -97,7 +93,7 @@ impl Residents {
         guard: Guard,
         launcher: Launcher,
         (volumes, router, mut spent_copy): (Volumes, Router, SpentCopy),
-    ) -> Self {
+    ) -> anyhow::Result<Self> {
         [folder.tasks(), folder.all_logs()]
             .iter()
             .flat_map(|it| discarded_in(it))
@@ -113,6 +109,10 @@ impl Residents {
             let ports = record.ports.iter().flat_map(|p| p.named.values().chain([&p.main]));
             let claims = ports.filter_map(|port| Claim::exactly(*port).ok()).collect();
             let group = isolation.task(launch::key(task, &record.memo.assignment));
+            if let Some(main) = keeper::launched(&folder, task).filter(|it| !it.process.has_ended())
+            {
+                group.adopt(main.process.pid)?;
+            }
             let (own, copy) = (Spent::load(&folder.spent(task)), spent_copy.take(task));
             let spent = std::cmp::max_by_key(copy, own, |it| it.total());
             let tenant = Tenant::new(record, group, claims);
@@ -122,7 +122,7 @@ impl Residents {
             );
         }
         let known = |key| residents.values().any(|resident| resident.group.key() == key);
-        let strays = isolation.tasks().into_iter().filter(|key| !known(*key));
+        let strays = isolation.try_tasks()?.into_iter().filter(|key| !known(*key));
         let strays = strays.map(|key| isolation.task(key)).collect();
 
         let mut retention = Retention::default();
@@ -137,7 +137,7 @@ impl Residents {
             }
         }
         container::remove_strays(folder.clone());
-        Self {
+        Ok(Self {
             folder,
             isolation,
             guard,
@@ -148,7 +148,7 @@ impl Residents {
             router,
             volumes,
             spent_copy,
-        }
+        })
     }
 
     pub fn memos(&self) -> impl Iterator<Item = (TaskId, &Memo)> {
@@ -207,8 +207,12 @@ impl Residents {
     pub fn reached(&self, task: TaskId) -> Reached {
         let Ok(group) = self.group(task) else { return Reached::default() };
         let killed = group.oom_kills();
-        let host_ran_out = killed > 0 && !group.ran_out_of_own_memory();
-        Reached { killed, host_ran_out, refused: group.refused_forks() }
+        let lack = match (killed > 0).then(|| group.ran_out_of_own_memory()) {
+            None | Some(Some(true)) => Lack::Own,
+            Some(Some(false)) => Lack::Hosts,
+            Some(None) => Lack::Unknown,
+        };
+        Reached { killed, lack, refused: group.refused_forks() }
     }
 
     pub fn left_in_memory(&self) -> Memory {
@@ -316,50 +320,26 @@ impl Residents {
         self.volumes.survey(&self.residents.get(&task)?.record.memo.assignment)
     }
 
-    /// The fixed port of a replica's `ready` check, until it has had a process. After that, whatever
-    /// answers there may be its own. So is what an earlier replica of its job left there.
+    /// The fixed port of a replica's `ready` check, until it has had a process.
     pub fn untried_port(&self, task: TaskId) -> Option<u16> {
-        let assignment =
-            &self.residents.get(&task).filter(|it| !it.has_run)?.record.memo.assignment;
-        let template = Some(&assignment.template).filter(|_| !assignment.batch)?;
-        let port = *template.ports.get(template.ready.as_ref()?.port.as_ref()?)?;
-        (port != 0 && !leftovers::are_own(&self.folder, assignment, port)).then_some(port)
+        self.residents.get(&task).filter(|it| !it.has_run)?.own_port()
     }
 
-    /// Notes what a process that has ended unasked left at its ports. After a reboot nothing there is
-    /// its own. Only a service manager can start a daemon outside a cgroup, so there a listener must be
-    /// known to have come while the process ran.
-    pub fn note_leftovers(&mut self, task: TaskId, exit: &Exit) {
-        let has_cgroups = self.has_cgroups();
-        let Some(resident) = self.residents.get_mut(&task) else { return };
-        let was_running = std::mem::take(&mut resident.is_running);
-        let has_run = resident.has_run || matches!(exit, Exit::Code(_) | Exit::Signal(_));
-        if resident.record.memo.asked.is_some() {
-            return;
-        }
-        if has_run && !has_cgroups {
-            resident.note_listeners(&self.folder, &Strangers::default());
-        } else if was_running && let Some(strangers) = &resident.strangers {
-            resident.note_listeners(&self.folder, strangers);
-        }
-    }
-
-    /// Notes the listeners of a replica that has become ready, since no agent may see it end.
-    pub fn note_ready(&self, task: TaskId) {
-        let holds_its_ports = |it: &&Tenant| it.is_running && it.record.memo.asked.is_none();
-        if let Some(resident) = self.residents.get(&task).filter(holds_its_ports)
-            && let Some(strangers) = &resident.strangers
-        {
-            resident.note_listeners(&self.folder, strangers);
-        }
+    /// Who must listen at that port for the replica to become ready.
+    pub fn owner(&self, task: TaskId) -> Option<Owner> {
+        let resident = self
+            .residents
+            .get(&task)
+            .filter(|it| !it.record.memo.ready && it.own_port().is_some())?;
+        Some(self.user(task).map_or_else(|| Owner::Group(resident.group.clone()), Owner::User))
     }
 
     fn has_cgroups(&self) -> bool {
-        crate::brand::has_cgroups(&self.isolation)
+        crate::groups::has_cgroups(&self.isolation)
     }
 
     pub fn note_run(&mut self, task: TaskId) {
-        self.residents.entry(task).and_modify(|it| (it.has_run, it.is_running) = (true, true));
+        self.residents.entry(task).and_modify(|it| it.has_run = true);
     }
 
     /// Readies the ports and files of the task's next process, and begins to open its volumes.
@@ -413,7 +393,6 @@ impl Residents {
     ) -> anyhow::Result<(Launch, Option<container::Image>)> {
         let resident = self.residents.get_mut(&task).context("the task has no record")?;
         (resident.has_open_volumes, resident.is_inherited) = (true, false);
-        resident.strangers = Some(Strangers::find(&self.folder, &resident.record.memo.assignment));
         let volumes = volumes.map(|it| self.volumes.take(it)).unwrap_or_default();
         let Record { memo, ports, .. } = &resident.record;
         let (assignment, attempt) = (memo.assignment.clone(), memo.attempt);
@@ -501,9 +480,6 @@ impl Residents {
     /// Asks the task's command to stop. It alone knows when its workers have finished.
     pub fn terminate(&self, task: TaskId, main: Option<u32>) -> anyhow::Result<()> {
         self.guard.stopping(task);
-        if let Some(resident) = self.residents.get(&task).filter(|_| main.is_some()) {
-            resident.note_listeners(&self.folder, &Strangers::default());
-        }
         stopping::terminate(&self.folder, self.group(task)?, self.is_container(task), main)
     }
 
@@ -608,11 +584,12 @@ impl Tenant {
         self.record.memo.assignment.volume.as_ref().map(|it| &it.id)
     }
 
-    fn note_listeners(&self, folder: &Folder, except: &Strangers) {
-        if let Err(error) = leftovers::note(folder, &self.record.memo.assignment, except) {
-            let task = self.group.key().task;
-            tracing::warn!(%task, %error, "cannot note what a replica left at its ports");
-        }
+    /// The fixed port at which a replica itself must answer its `ready` check.
+    fn own_port(&self) -> Option<u16> {
+        let assignment = &self.record.memo.assignment;
+        let check =
+            assignment.template.ready.as_ref().filter(|it| !it.external && !assignment.batch)?;
+        assignment.template.ports.get(check.port.as_ref()?).copied().filter(|port| *port != 0)
     }
 
     /// Takes a reading of its launch's CPU time, if it is best-effort.
@@ -642,8 +619,6 @@ impl Tenant {
             spent: Spent::default(),
             is_held: false,
             has_run: false,
-            is_running: false,
-            strangers: None,
             has_open_volumes: false,
             is_inherited: false,
         }

@@ -17,9 +17,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     Options,
-    brand::Brand,
     exec::Sessions,
     folder::{self, Folder, Setup},
+    groups,
     inspection::Inspector,
     keeper,
     launch::{self, Launcher},
@@ -161,7 +161,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         guard.clone(),
         launcher,
         (volumes, router, SpentCopy::load(dir.path(), &cluster)),
-    );
+    )?;
     let parts = Parts {
         folder,
         lifecycle,
@@ -198,14 +198,14 @@ fn set_up(
     if is_fresh
         && let Some(last) = place.last_groups().filter(|it| it.key != config.key || it.home != own)
     {
-        let brand = Brand::named(&last.key);
-        (last.remove().and_then(|()| brand.kill_all()))
+        (groups::kill_branded(&last.key).and_then(|()| last.remove()))
             .context("cannot end the tasks that last used this host's volumes")?;
     }
     let (isolation, home) = open_groups(folder, &config, own, earlier)?;
-    if is_fresh && let Some(brand) = Brand::of(folder, &isolation) {
-        brand.kill_all()?;
+    if is_fresh {
+        groups::kill_branded(&folder.key())?;
     }
+    predecessor::leave_name(folder, &cluster);
     place.note_groups(&Groups { key: folder.key(), home: home.clone() });
     let data_dir = data_dir.to_owned();
     let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port };
@@ -284,21 +284,21 @@ fn open_groups(
     own: Home,
     earlier: Option<Setup>,
 ) -> anyhow::Result<(Isolation, Home)> {
-    let Some(earlier) = earlier else { return Ok((Isolation::open_at(config, &own)?, own)) };
+    let Some(earlier) = earlier else { return Ok((groups::open(folder, config, &own)?, own)) };
     // Opening the earlier place would enable controllers there, only to leave it.
     if earlier.home != own && !earlier.home.is_in_use(&config.key) {
         keeper::dismiss(folder)?;
-        return Ok((Isolation::open_at(config, &own)?, own));
+        return Ok((groups::open(folder, config, &own)?, own));
     }
-    let isolation = Isolation::open_at(config, &earlier.home)?;
-    let moving = earlier.home != own && isolation.tasks().is_empty();
+    let isolation = groups::open(folder, config, &earlier.home)?;
+    let moving = earlier.home != own && isolation.try_tasks()?.is_empty();
     if moving || earlier.isolation != *config {
         // A keeper puts tasks in the groups, and on the CPUs, that it was started with.
         keeper::dismiss(folder)?;
     }
     if moving {
         isolation.teardown()?;
-        return Ok((Isolation::open_at(config, &own)?, own));
+        return Ok((groups::open(folder, config, &own)?, own));
     }
     Ok((isolation, earlier.home))
 }

@@ -14,7 +14,7 @@ use futures::{
 };
 use tailbound_guard::{Eviction, Guard};
 use tailbound_hierarchy::Uplink;
-use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
+use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process, Purpose};
 use tailbound_model::{JobId, Memory, Mono, TaskId, Version};
 use tailbound_transport::clock;
 use tailbound_wire::CpuTime;
@@ -300,7 +300,6 @@ impl Supervisor {
                 lifecycle.handle_running(clock::now(), task, attempt, process);
             }
             RunState::Exited(exit) => {
-                residents.note_leftovers(task, &exit);
                 // What is left of it may be saving its work, and only the guard thaws a job.
                 if residents.has_processes(task) {
                     residents.ensure_watched(task, clock::now());
@@ -464,8 +463,11 @@ impl Supervisor {
                 let ports = residents.ports(task).cloned().unwrap_or_default();
                 let named = check.port.as_ref().and_then(|name| ports.named.get(name));
                 let (port, prober) = (*named.unwrap_or(&ports.main), prober.clone());
+                let owner = residents.owner(task).filter(|_| purpose == Purpose::Ready);
                 self.probes.push(Box::pin(async move {
-                    (task, attempt, Answer { purpose, reply: prober.ask(port, &check).await })
+                    let reply = prober.ask(port, &check).await;
+                    let reply = owner.iter().fold(reply, |reply, owner| owner.vouch(port, reply));
+                    (task, attempt, Answer { purpose, reply })
                 }));
             }
             Action::Terminate { main } => {
@@ -507,7 +509,6 @@ impl Supervisor {
                 } else if matches!(status.phase, tailbound_wire::Phase::Running { ready: true, .. })
                 {
                     guard.ready(task);
-                    residents.note_ready(task);
                 }
                 if status.phase != tailbound_wire::Phase::Starting && lifecycle.has_never_run(task)
                 {

@@ -12,9 +12,9 @@ use tailbound_model::{HostName, TaskId};
 use tailbound_transport::{DataDir, enrol::NodeArgs};
 
 use crate::{
-    brand::{Brand, has_cgroups},
     container, delivery,
     folder::{self, Folder, Setup},
+    groups::{self, has_cgroups},
     keeper, volumes,
 };
 
@@ -63,12 +63,22 @@ pub fn run(
     let default_volumes =
         noted.clone().filter(is_own).or_else(|| volumes::default_parent(&name, &folder, None));
     default_volumes.iter().try_for_each(|parent| volumes::check_unused(parent, &folder))?;
-    // Its cgroups, or the records of its sessions, may have outlived the folder.
-    let had_groups = Home::own().is_in_use(&folder.key())
-        || !found && groups_of(&folder).is_ok_and(|it| !it.tasks().is_empty());
+    // Its cgroups or its processes may have outlived the folder.
+    let had_groups =
+        Home::own().is_in_use(&folder.key()) || !groups::branded(&folder.key()).is_empty();
+    let mut owners = [folder.private(), node.data_dir.join("tls")].into_iter();
+    let user = owners.find_map(|it| Some(it.metadata().ok()?.uid()));
+    let other_user = user.filter(|it| *it != rustix::process::geteuid().as_raw());
     remove_host(&folder)?;
     default_volumes.iter().for_each(|parent| volumes::pass_claim(parent, &folder, &named));
     if with_volumes {
+        // The default place of volumes goes by the user.
+        if let Some(user) = other_user.filter(|_| !default_volumes.iter().any(|it| it.exists())) {
+            anyhow::bail!(
+                "the volumes of {name} stay, since its agent ran as user {user}; repeat this as that \
+                 user to delete them"
+            );
+        }
         let former = folder.former_volumes();
         let _only_a_link = std::fs::remove_file(&former);
         for parent in default_volumes.iter().chain([&former]) {
@@ -140,7 +150,7 @@ pub fn is_at_work(folder: &Folder) -> anyhow::Result<bool> {
         return Ok(!tasks.is_empty());
     }
     let groups = groups_of(folder)?;
-    Ok(groups.tasks().into_iter().any(|key| !groups.task(key).is_empty().unwrap_or(false)))
+    Ok(groups.try_tasks()?.into_iter().any(|key| !groups.task(key).is_empty().unwrap_or(false)))
 }
 
 pub fn has_live_task(folder: &Folder) -> std::io::Result<bool> {
@@ -154,8 +164,8 @@ pub fn groups_of(folder: &Folder) -> anyhow::Result<Isolation> {
         None => (Config { key: folder.key(), cpus: None, link: None }, Home::own()),
     };
     // The interface may have gone with its namespace.
-    Ok(Isolation::open_at(&config, &home)
-        .or_else(|_| Isolation::open_at(&Config { link: None, ..config }, &home))?)
+    groups::open(folder, &config, &home)
+        .or_else(|_| groups::open(folder, &Config { link: None, ..config }, &home))
 }
 
 /// Removes everything but the keeper.
@@ -166,7 +176,7 @@ pub fn clear(folder: &Folder, isolation: &Isolation) -> anyhow::Result<()> {
     // Root has cgroups where the host's own user may have had none.
     let user = rustix::process::geteuid().as_raw();
     if !has_cgroups(isolation) || folder.root().metadata().is_ok_and(|it| it.uid() != user) {
-        Brand::named(&folder.key()).kill_all()?;
+        groups::kill_branded(&folder.key())?;
     }
     for task in folder::numbered(&folder.tasks()) {
         delivery::secrets::remove(folder, TaskId(task));

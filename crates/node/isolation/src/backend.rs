@@ -8,7 +8,7 @@ use std::{
 
 use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
 
-use crate::{CpuSet, Joiner, Knobs, Result, TaskKey, error::numbered};
+use crate::{CpuSet, Joiner, Knobs, Result, TaskKey, error::try_numbered};
 
 /// A node of the group tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,28 +47,25 @@ impl Node {
         self.parent().map_or_else(|| base.to_owned(), |parent| parent.path(base, key)).join(name)
     }
 
-    /// The node and those that exist beneath it, children before their parents.
-    pub fn subtree(self, base: &Path, key: &str) -> Vec<Self> {
-        let children: Vec<Self> = match self {
-            Self::Class { committed } => numbered(self.path(base, key), "job-")
-                .into_iter()
-                .map(|job| Self::Job { committed, job: JobId(job) })
+    /// The tasks at or beneath the node.
+    pub fn tasks(self, base: &Path, key: &str) -> Result<Vec<TaskKey>> {
+        let path = self.path(base, key);
+        Ok(match self {
+            Self::Class { committed } => {
+                let jobs = try_numbered(path, "job-")?.into_iter().map(JobId);
+                let each = jobs.map(|job| Self::Job { committed, job }.tasks(base, key));
+                each.collect::<Result<Vec<_>>>()?.concat()
+            }
+            Self::Job { committed, job } => (try_numbered(path, "task-")?.into_iter())
+                .map(|task| TaskKey { task: TaskId(task), job, committed })
                 .collect(),
-            Self::Job { committed, job } => numbered(self.path(base, key), "task-")
-                .into_iter()
-                .map(|task| Self::Task(TaskKey { task: TaskId(task), job, committed }))
-                .collect(),
-            Self::Task(_) => Vec::new(),
-        };
-        children.into_iter().flat_map(|child| child.subtree(base, key)).chain([self]).collect()
+            Self::Task(task) => vec![task],
+        })
     }
 
-    /// The tasks at or beneath the node.
-    pub fn tasks(self, base: &Path, key: &str) -> Vec<TaskKey> {
-        let nodes = self.subtree(base, key).into_iter();
-        nodes
-            .filter_map(|node| if let Self::Task(task) = node { Some(task) } else { None })
-            .collect()
+    /// Whether the task is at or beneath the node.
+    pub fn holds(self, task: TaskKey) -> bool {
+        std::iter::successors(Some(Self::Task(task)), |it| it.parent()).any(|it| it == self)
     }
 }
 
@@ -80,10 +77,18 @@ pub(crate) trait Backend: Debug + Send + Sync {
     fn name(&self) -> &'static str;
     fn knobs(&self) -> Knobs;
     fn missing_controls(&self) -> Vec<String>;
-    fn tasks(&self, node: Node) -> Vec<TaskKey>;
+    fn try_tasks(&self, node: Node) -> Result<Vec<TaskKey>>;
     fn exists(&self, node: Node) -> bool;
     fn create(&self, task: TaskKey, size: Resources) -> Result<()>;
     fn joiner(&self, task: TaskKey) -> Result<Joiner>;
+
+    /// None if they cannot be listed, so nothing may be concluded from a task's absence.
+    fn tasks(&self, node: Node) -> Vec<TaskKey> {
+        self.try_tasks(node).unwrap_or_default()
+    }
+
+    /// Takes over a running task that this process did not create.
+    fn adopt(&self, task: TaskKey, main: u32) -> Result<()>;
 
     /// Makes a class again if it has gone, and says whether it had. systemd removes the empty cgroups
     /// of a unit that stops.
@@ -137,8 +142,8 @@ pub(crate) trait Backend: Debug + Send + Sync {
         0
     }
 
-    fn ran_out_of_own_memory(&self, _task: TaskKey) -> bool {
-        false
+    fn ran_out_of_own_memory(&self, _task: TaskKey) -> Option<bool> {
+        Some(false)
     }
 
     fn left_in_memory(&self) -> Memory {

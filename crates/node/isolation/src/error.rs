@@ -78,10 +78,19 @@ pub(crate) fn field(text: &str, key: &str) -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(' ')?.trim().parse().ok())
 }
 
-/// The numbers `N` of the entries of `dir` that are named `{prefix}N`.
+/// The numbers `N` of the entries of `dir` that are named `{prefix}N`. An error hides them all.
 pub(crate) fn numbered(dir: impl AsRef<Path>, prefix: &str) -> Vec<u64> {
-    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
-    entries
-        .filter_map(|entry| entry.file_name().to_str()?.strip_prefix(prefix)?.parse().ok())
-        .collect()
+    try_numbered(dir, prefix).unwrap_or_default()
+}
+
+pub(crate) fn try_numbered(dir: impl AsRef<Path>, prefix: &str) -> Result<Vec<u64>> {
+    let names = list(dir.as_ref())?;
+    Ok(names.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).collect())
+}
+
+/// The names in `dir`; none if it has gone.
+pub(crate) fn list(dir: &Path) -> Result<Vec<String>> {
+    let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+    let names = fs::read_dir(dir).and_then(|all| all.map(|entry| entry.map(name)).collect());
+    unless_gone(names.map_err(|cause| Error::new(format!("list {}", dir.display()), cause)))
 }

@@ -67,6 +67,11 @@ impl TaskGroup {
         self.host.backend.resize(self.key, cpu, last)
     }
 
+    /// Takes over a task that another process created, and whose `main` process is running.
+    pub fn adopt(&self, main: u32) -> Result<()> {
+        self.host.backend.adopt(self.key, main)
+    }
+
     /// Prepares for one process to join.
     pub fn joiner(&self) -> Result<Joiner> {
         self.host.backend.joiner(self.key)
@@ -103,7 +108,8 @@ impl TaskGroup {
     }
 
     /// Whether it has needed more than its own limit. If not, any kill was for the host's lack.
-    pub fn ran_out_of_own_memory(&self) -> bool {
+    /// On cgroup v1 that may be unknown, if the kill came before [`TaskGroup::adopt`].
+    pub fn ran_out_of_own_memory(&self) -> Option<bool> {
         self.host.backend.ran_out_of_own_memory(self.key)
     }
 
@@ -138,7 +144,7 @@ impl TaskGroup {
         let TaskKey { committed, job, .. } = self.key;
         let backend = &self.host.backend;
         backend.remove(Node::Task(self.key))?;
-        if !backend.tasks(Node::Job { committed, job }).is_empty() {
+        if !backend.try_tasks(Node::Job { committed, job })?.is_empty() {
             return Ok(());
         }
         if !committed {

@@ -39,11 +39,12 @@ impl Home {
         cgroup::bases_at(self, key).iter().any(is_set_up) || self.has_tasks(key)
     }
 
+    /// Also true if they cannot be listed.
     pub(crate) fn has_tasks(&self, key: &str) -> bool {
         cgroup::bases_at(self, key).iter().any(|base| {
             [Node::COMMITTED, Node::BATCH]
                 .iter()
-                .any(|it| !it.tasks(base.above(*it), key).is_empty())
+                .any(|it| !it.tasks(base.above(*it), key).is_ok_and(|all| all.is_empty()))
         })
     }
 

@@ -1,6 +1,6 @@
 //! One host's groups as a whole.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{path::Path, sync::Arc, thread, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use crate::{
     error::{read, unless_gone},
     group::SMOOTH_PERIOD,
     link::Shaper,
-    process::Processes,
+    process::{Processes, temporary_records},
     topology::Topology,
 };
 
@@ -64,6 +64,12 @@ impl Isolation {
     /// Like [`Isolation::open`], but first looks for the host's groups beneath `home`, so that a
     /// process that was started in another cgroup finds them.
     pub fn open_at(config: &Config, home: &Home) -> Result<Self> {
+        Self::open_with_records(config, home, &temporary_records(config)?)
+    }
+
+    /// Like [`Isolation::open_at`], but process controls keep their records in `records`, where a
+    /// cleaner of the temporary folder does not reach them.
+    pub fn open_with_records(config: &Config, home: &Home, records: &Path) -> Result<Self> {
         let cpus = check(config)?;
         match Cgroups::open(&config.key, &cpus, home) {
             Ok(cgroups) => Self::with(Arc::new(cgroups), cpus, config),
@@ -71,7 +77,7 @@ impl Isolation {
             Err(error) if home.names_a_cgroup() || home.has_tasks(&config.key) => Err(error),
             Err(error) => {
                 tracing::debug!(%error, "no cgroups, so using process controls");
-                Self::open_without_cgroups(config)
+                Self::with(Arc::new(Processes::open(records, &config.key, &cpus)?), cpus, config)
             }
         }
     }
@@ -79,7 +85,8 @@ impl Isolation {
     /// Like [`Isolation::open`], but uses process controls even where cgroups are writable.
     pub fn open_without_cgroups(config: &Config) -> Result<Self> {
         let cpus = check(config)?;
-        Self::with(Arc::new(Processes::open(&config.key, &cpus)?), cpus, config)
+        let processes = Processes::open(&temporary_records(config)?, &config.key, &cpus)?;
+        Self::with(Arc::new(processes), cpus, config)
     }
 
     fn with(backend: Arc<dyn Backend>, cpus: CpuSet, config: &Config) -> Result<Self> {
@@ -171,6 +178,12 @@ impl Isolation {
     }
 
     /// Every task that has a group, whichever process made it.
+    pub fn try_tasks(&self) -> Result<Vec<TaskKey>> {
+        Ok([self.backend.try_tasks(Node::COMMITTED)?, self.backend.try_tasks(Node::BATCH)?]
+            .concat())
+    }
+
+    /// The same, but none of a class that cannot be listed.
     pub fn tasks(&self) -> Vec<TaskKey> {
         [Node::COMMITTED, Node::BATCH].into_iter().flat_map(|n| self.backend.tasks(n)).collect()
     }
@@ -250,7 +263,7 @@ impl Isolation {
         }
         let attempt = || {
             unless_gone(self.set_batch_frozen(false))?;
-            self.tasks().into_iter().try_for_each(|task| self.task(task).kill())?;
+            self.try_tasks()?.into_iter().try_for_each(|task| self.task(task).kill())?;
             self.backend.remove(Node::BATCH).and(self.backend.remove(Node::COMMITTED))?;
             self.backend.close()
         };

@@ -11,8 +11,9 @@ use rustix::{
     fs::{Mode, OFlags},
     process, thread, time,
 };
+use tailbound_model::TaskId;
 
-use crate::{CpuSet, Error, Result};
+use crate::{Brand, CpuSet, Error, Result};
 
 /// The C library's constant is too narrow to hold it.
 const CLONE_INTO_CGROUP: u64 = 1 << 33;
@@ -25,6 +26,8 @@ pub struct Joiner {
     pub(crate) cgroups: Vec<File>,
     /// Without cgroups: where the session's id and start are recorded.
     pub(crate) session_record: Option<File>,
+    /// Without cgroups: what the process and all its descendants are known by.
+    pub(crate) brand: Option<(Brand, TaskId)>,
     /// Set where no cpuset cgroup does the job.
     pub(crate) affinity: Option<thread::CpuSet>,
     /// Set where no `cpu.idle` does the job.
@@ -35,13 +38,13 @@ pub struct Joiner {
 }
 
 /// A [`Joiner`] that can be sent to another program, for a process that joins a task which is running.
-/// Without cgroups, such a process gets the task's priorities but does not count as part of it.
 #[derive(Debug, serde::Serialize, serde::Deserialize)]
 pub struct Invitation {
     cgroups: Vec<PathBuf>,
     affinity: Option<Vec<usize>>,
     idle_policy: bool,
     best_effort: bool,
+    brand: Option<(Brand, TaskId)>,
 }
 
 impl Invitation {
@@ -55,6 +58,7 @@ impl Invitation {
         Ok(Joiner {
             cgroups: self.cgroups.iter().map(|path| Joiner::open(path)).collect::<Result<_>>()?,
             affinity: self.affinity.as_ref().map(mask),
+            brand: self.brand,
             ..Joiner::new(self.best_effort, None, self.idle_policy)
         })
     }
@@ -65,6 +69,7 @@ impl Joiner {
         Self {
             cgroups: Vec::new(),
             session_record: None,
+            brand: None,
             affinity: affinity.map(CpuSet::mask),
             idle_policy: best_effort && idle_policy,
             best_effort,
@@ -88,6 +93,7 @@ impl Joiner {
             affinity: self.affinity.map(cpus),
             idle_policy: self.idle_policy,
             best_effort: self.best_effort,
+            brand: self.brand,
         })
     }
 
@@ -143,12 +149,13 @@ impl Joiner {
     /// Starts a new session and takes on the class's priorities, in a process that is in its cgroups.
     pub fn settle(&self) -> io::Result<()> {
         process::setsid()?;
+        let is_branded = self.brand.is_some_and(|(brand, task)| brand.put_on(None, task).is_ok());
         if let Some(record) = &self.session_record {
-            let now = time::clock_gettime(time::ClockId::Boottime);
-            let mut bytes = [0; 12];
-            bytes[..4].copy_from_slice(&id_on_host()?.to_le_bytes());
-            bytes[4..].copy_from_slice(&now.tv_sec.to_le_bytes());
-            rustix::io::pwrite(record, &bytes, 0)?;
+            let written = write_session(record, id_on_host()?);
+            // The brand is enough to find it by, so a replica can restart on a full disk.
+            if !is_branded {
+                written?;
+            }
         }
         if let Some(mask) = &self.affinity {
             thread::sched_setaffinity(None, mask)?;
@@ -161,6 +168,15 @@ impl Joiner {
         }
         Ok(())
     }
+}
+
+/// Records the session that `leader` has begun by now.
+pub(crate) fn write_session(record: &File, leader: u32) -> io::Result<()> {
+    let now = time::clock_gettime(time::ClockId::Boottime);
+    let mut bytes = [0; 12];
+    bytes[..4].copy_from_slice(&leader.to_le_bytes());
+    bytes[4..].copy_from_slice(&now.tv_sec.to_le_bytes());
+    Ok(rustix::io::pwrite(record, &bytes, 0).map(drop)?)
 }
 
 /// This process's id as `/proc` has it. A container's runtime knows itself as process 1.

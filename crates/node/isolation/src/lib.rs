@@ -2,7 +2,7 @@
 //!
 //! [`Isolation::open`] uses cgroups (v2, v1 or a hybrid) beneath the cgroup that the process was
 //! started in, and plain process controls where it may not write there. All state lives in the
-//! kernel, or in a temporary folder without cgroups, so any process that opens the same key finds
+//! kernel, or in a folder of records without cgroups, so any process that opens the same key finds
 //! the same tasks.
 //!
 //! ```text
@@ -16,6 +16,7 @@
 mod accepted;
 mod backend;
 mod bpf;
+mod brand;
 mod cgroup;
 mod counters;
 mod cpuset;
@@ -40,6 +41,7 @@ mod workers;
 mod writes;
 
 pub use accepted::{Accepted, Closings};
+pub use brand::Brand;
 pub use counters::{Receivers, RunQueue, RunQueueCounter};
 pub use cpuset::CpuSet;
 pub use dirty::{DirtyFiles, Flush};

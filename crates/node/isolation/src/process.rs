@@ -1,39 +1,47 @@
-//! The back end for a user who may not make cgroups. A task is a session, and is held back with
-//! `SCHED_IDLE`, affinity, and stop and continue signals.
+//! The back end for a user who may not make cgroups. A task is a session and whatever has its
+//! [`Brand`]. It is held back with `SCHED_IDLE`, affinity, and stop and continue signals.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     os::unix::fs::{DirBuilderExt, MetadataExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use rustix::process::Pid;
-use tailbound_model::{JobId, Memory, Resources};
+use tailbound_model::{JobId, Memory, Resources, TaskId};
 
 use crate::{
-    CpuSet, Error, Joiner, Knobs, Result, TaskKey,
+    Brand, Config, CpuSet, Error, Joiner, Knobs, Result, TaskKey,
     backend::{Backend, Node, batch_job},
-    error::{make_dir, numbered, read, try_all, unless_gone},
+    error::{list, numbered, read, try_all, unless_gone},
     group::{Signal, signal_all},
+    joiner::write_session,
 };
 
 /// How long a listing of all processes serves for measuring and freezing.
 const CENSUS_LIFE: Duration = Duration::from_secs(1);
 
-/// The processes of each session.
-type Sessions = BTreeMap<u32, Vec<u32>>;
+/// The processes of each session, and those with each task's brand.
+#[derive(Debug, Default)]
+struct Census {
+    sessions: BTreeMap<u32, Vec<u32>>,
+    branded: BTreeMap<TaskId, Vec<u32>>,
+}
 
 #[derive(Debug)]
 pub(crate) struct Processes {
-    /// Holds a file for each task, laid out like the cgroup tree, with its session's id and start.
-    base: PathBuf,
-    key: String,
+    /// Holds a file for each task, with its session's id and start. It has no folders, which a full
+    /// disk would refuse.
+    records: PathBuf,
+    /// Begins the names of this boot's records.
+    boot: String,
+    brand: Brand,
     cpus: CpuSet,
     /// The latest listing, with its time.
-    census: Mutex<Option<(Instant, Sessions)>>,
+    census: Mutex<Option<(Instant, Census)>>,
 }
 
 /// The fields of `/proc/PID/stat` that matter here.
@@ -65,26 +73,48 @@ impl Stat {
     }
 }
 
+/// Where the records go if the caller names no folder.
+pub(crate) fn temporary_records(Config { key, .. }: &Config) -> Result<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    let records = std::env::temp_dir().join(format!("tailbound-{user}-{key}"));
+    if fs::symlink_metadata(&records).is_ok_and(|it| it.uid() != user) {
+        return Err(Error::other(format!("use {}", records.display()), "another user owns it"));
+    }
+    Ok(records)
+}
+
 impl Processes {
-    pub fn open(key: &str, cpus: &CpuSet) -> Result<Self> {
-        let user = rustix::process::geteuid().as_raw();
-        let boot = read("/proc/sys/kernel/random/boot_id")?;
-        let base = std::env::temp_dir().join(format!("tailbound-{user}-{}-{key}", &boot[..8]));
-        let failed = |cause| Error::new(format!("create {}", base.display()), cause);
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&base).map_err(failed)?;
-        if fs::symlink_metadata(&base).map_err(failed)?.uid() != user {
-            return Err(Error::other(format!("use {}", base.display()), "another user owns it"));
+    pub fn open(records: &Path, key: &str, cpus: &CpuSet) -> Result<Self> {
+        let boot = format!("{:.8}-", read("/proc/sys/kernel/random/boot_id")?);
+        for earlier in list(records)?.iter().filter(|name| !name.starts_with(&boot)) {
+            let _it_is_never_read = fs::remove_file(records.join(earlier));
         }
-        Ok(Self { base, key: key.to_owned(), cpus: cpus.clone(), census: Mutex::default() })
+        let (records, brand, cpus) = (records.to_owned(), Brand::named(key), cpus.clone());
+        Ok(Self { records, boot, brand, cpus, census: Mutex::default() })
     }
 
-    fn path(&self, node: Node) -> PathBuf {
-        node.path(&self.base, &self.key)
+    fn path(&self, TaskKey { task, job, committed }: TaskKey) -> PathBuf {
+        self.records.join(format!("{}{committed}-{job}-{task}", self.boot))
+    }
+
+    fn key_of(&self, name: &str) -> Option<TaskKey> {
+        let (committed, ids) = name.strip_prefix(&self.boot)?.split_once('-')?;
+        let (job, task) = ids.split_once('-')?;
+        let (job, task) = (JobId(job.parse().ok()?), TaskId(task.parse().ok()?));
+        Some(TaskKey { task, job, committed: committed.parse().ok()? })
+    }
+
+    /// Makes the task's record unless it is there.
+    fn record(&self, task: TaskKey) -> Result<fs::File> {
+        let path = self.path(task);
+        (fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.records))
+            .and_then(|()| fs::File::options().write(true).create(true).truncate(false).open(&path))
+            .map_err(|cause| Error::new(format!("create {}", path.display()), cause))
     }
 
     /// The task's session, unless it has none yet or a stranger has since been given its number.
     fn session(&self, task: TaskKey) -> Option<u32> {
-        let record = fs::read(self.path(Node::Task(task))).ok()?;
+        let record = fs::read(self.path(task)).ok()?;
         let (session, joined) = record.split_first_chunk::<4>()?;
         let (session, joined) =
             (u32::from_le_bytes(*session), u64::from_le_bytes(joined.try_into().ok()?));
@@ -92,13 +122,18 @@ impl Processes {
     }
 
     fn members(&self, task: TaskKey, max_age: Duration) -> Vec<u32> {
-        let Some(session) = self.session(task) else { return Vec::new() };
-        let mut census = self.census.lock();
+        let (session, mut census) = (self.session(task), self.census.lock());
         census.take_if(|(taken, _)| taken.elapsed() >= max_age);
-        let (_, sessions) = census.get_or_insert_with(|| (Instant::now(), list_sessions()));
-        let listed = sessions.get(&session).cloned().unwrap_or_else(|| vec![session]);
-        let is_member =
-            |pid: &u32| Stat::of(*pid).is_some_and(|s| s.session == session && !s.zombie);
+        let (_, census) = census.get_or_insert_with(|| (Instant::now(), take_census(self.brand)));
+        let lists =
+            [session.and_then(|it| census.sessions.get(&it)), census.branded.get(&task.task)];
+        let listed =
+            BTreeSet::from_iter(lists.into_iter().flatten().flatten().copied().chain(session));
+        let is_member = |pid: &u32| {
+            let is_branded = || self.brand.task_of(*pid) == Some(task.task);
+            Stat::of(*pid)
+                .is_some_and(|it| !it.zombie && (Some(it.session) == session || is_branded()))
+        };
         listed.into_iter().filter(is_member).collect()
     }
 
@@ -126,27 +161,47 @@ impl Backend for Processes {
     }
 
     fn missing_controls(&self) -> Vec<String> {
-        vec!["memory limits, CPU quotas and disk caps (no writable cgroup)".to_owned()]
+        let mut missing =
+            vec!["memory limits, CPU quotas and disk caps (no writable cgroup)".into()];
+        if !self.brand.can_be_put_on() {
+            missing.push(
+                "an end to tasks' daemons (the agent's `ulimit -Hx` must be unlimited)".into(),
+            );
+        }
+        missing
     }
 
-    fn tasks(&self, node: Node) -> Vec<TaskKey> {
-        node.tasks(&self.base, &self.key)
+    fn try_tasks(&self, node: Node) -> Result<Vec<TaskKey>> {
+        let names = list(&self.records)?;
+        Ok(names.iter().filter_map(|name| self.key_of(name)).filter(|it| node.holds(*it)).collect())
     }
 
     fn exists(&self, node: Node) -> bool {
-        self.path(node).exists()
+        match node {
+            Node::Task(task) => self.path(task).exists(),
+            _ => !self.tasks(node).is_empty(),
+        }
     }
 
     fn create(&self, task: TaskKey, _size: Resources) -> Result<()> {
-        make_dir(&self.path(Node::Job { committed: task.committed, job: task.job }))?;
-        let path = self.path(Node::Task(task));
-        let created = fs::File::options().append(true).create(true).open(&path);
-        created.map(drop).map_err(|cause| Error::new(format!("create {}", path.display()), cause))
+        self.record(task).map(drop)
+    }
+
+    fn adopt(&self, task: TaskKey, main: u32) -> Result<()> {
+        if self.session(task) == Some(main) {
+            return Ok(());
+        }
+        let _or_its_brand_must_do = write_session(&self.record(task)?, main);
+        for pid in with_descendants(self.members(task, Duration::ZERO)) {
+            let _or_its_session_must_do = self.brand.put_on(Pid::from_raw(pid as i32), task.task);
+        }
+        Ok(())
     }
 
     fn joiner(&self, task: TaskKey) -> Result<Joiner> {
-        let session_record = Some(Joiner::open(&self.path(Node::Task(task)))?);
-        Ok(Joiner { session_record, ..Joiner::new(!task.committed, Some(&self.cpus), true) })
+        let session_record = Some(Joiner::open(&self.path(task))?);
+        let plain = Joiner::new(!task.committed, Some(&self.cpus), true);
+        Ok(Joiner { session_record, brand: Some((self.brand, task.task)), ..plain })
     }
 
     fn pids(&self, task: TaskKey) -> Result<Vec<u32>> {
@@ -159,29 +214,30 @@ impl Backend for Processes {
 
     fn batch_job_of(&self, pid: u32) -> Option<JobId> {
         let (session, mut tasks) = (Stat::of(pid)?.session, self.tasks(Node::BATCH).into_iter());
-        tasks.find(|&task| self.session(task) == Some(session)).map(|task| task.job)
+        let branded = self.brand.task_of(pid);
+        Some(tasks.find(|&it| branded == Some(it.task) || self.session(it) == Some(session))?.job)
     }
 
     fn kill(&self, task: TaskKey) -> Result<()> {
-        // Those that have left the session can be found only while their parents live.
+        // Those that have lost both session and brand can be found only while their parents live.
         let family = with_descendants(self.members(task, Duration::ZERO));
         self.signal(task, CENSUS_LIFE, Signal::KILL)?;
         signal_all(&family, Signal::KILL)
     }
 
     fn remove(&self, node: Node) -> Result<()> {
-        let path = self.path(node);
-        let action = format!("remove {}", path.display());
-        if self.tasks(node).into_iter().any(|task| !self.members(task, Duration::ZERO).is_empty()) {
-            return Err(Error::other(action, "its processes are still running"));
-        }
-        let removed = tailbound_tree::remove_entry(&path);
-        unless_gone(removed.map_err(|cause| Error::new(action, cause)))
+        self.try_tasks(node)?.into_iter().try_for_each(|task| {
+            let action = format!("remove {}", self.path(task).display());
+            if !self.members(task, Duration::ZERO).is_empty() {
+                return Err(Error::other(action, "its processes are still running"));
+            }
+            unless_gone(fs::remove_file(self.path(task)).map_err(|cause| Error::new(action, cause)))
+        })
     }
 
     fn close(&self) -> Result<()> {
-        let failed = |cause| Error::new(format!("remove {}", self.base.display()), cause);
-        unless_gone(fs::remove_dir(&self.base).map_err(failed))
+        let failed = |cause| Error::new(format!("remove {}", self.records.display()), cause);
+        unless_gone(fs::remove_dir(&self.records).map_err(failed))
     }
 
     fn cpu_time(&self, node: Node) -> Result<Duration> {
@@ -205,16 +261,19 @@ impl Backend for Processes {
     }
 }
 
-fn list_sessions() -> Sessions {
-    let mut sessions = Sessions::new();
-    for pid in numbered("/proc", "") {
+fn take_census(brand: Brand) -> Census {
+    let mut census = Census::default();
+    for pid in numbered("/proc", "").into_iter().map(|pid| pid as u32) {
         // SAFETY: `getsid` takes no pointers. rustix's wrapper asserts on kernel threads' session 0.
         let session = unsafe { libc::getsid(pid as i32) };
         if session > 0 {
-            sessions.entry(session as u32).or_default().push(pid as u32);
+            census.sessions.entry(session as u32).or_default().push(pid);
+            if let Some(task) = brand.task_of(pid) {
+                census.branded.entry(task).or_default().push(pid);
+            }
         }
     }
-    sessions
+    census
 }
 
 fn with_descendants(mut family: Vec<u32>) -> Vec<u32> {
@@ -259,30 +318,95 @@ mod tests {
     use std::{
         io::{BufRead, BufReader},
         os::unix::process::CommandExt,
-        process::{Command, Stdio},
+        process::{Child, Command, Stdio},
     };
 
     use super::*;
-    use crate::{Config, Isolation};
+    use crate::{Isolation, TaskGroup};
+
+    /// It leaves its session and loses its parent before it says its id.
+    const DAEMON: &str =
+        "echo $(env -i setsid sh -c 'echo $$; exec sleep 600 >&-' &); exec sleep 600";
+    const CHILD: &str = "setsid sh -c 'echo $$; exec sleep 600' & wait";
+
+    /// A host with two tasks.
+    fn host(name: &str) -> (Isolation, [TaskGroup; 2]) {
+        let key = format!("{name}-{}", std::process::id());
+        let host =
+            Isolation::open_without_cgroups(&Config { key, cpus: None, link: None }).unwrap();
+        let key = |task| TaskKey { task: TaskId(task), job: JobId(1), committed: true };
+        let tasks = [1, 2].map(|task| host.task(key(task)));
+        (host, tasks)
+    }
+
+    /// Also returns the process that the script names.
+    fn start(script: &str, joiner: Joiner) -> (Child, u32) {
+        let mut command = Command::new("bash");
+        // SAFETY: `join` is async-signal-safe.
+        unsafe { command.pre_exec(move || joiner.join()) };
+        let mut main = command.args(["-c", script]).stdout(Stdio::piped()).spawn().unwrap();
+        let said = BufReader::new(main.stdout.take().unwrap()).lines().next();
+        (main, said.unwrap().unwrap().parse().unwrap())
+    }
+
+    fn joiner(task: &TaskGroup) -> Joiner {
+        task.create(Resources::default()).and_then(|()| task.joiner()).unwrap()
+    }
+
+    fn assert_killed(task: &TaskGroup, pid: u32) {
+        let handle = rustix::process::pidfd_open(
+            Pid::from_raw(pid as i32).unwrap(),
+            rustix::process::PidfdFlags::empty(),
+        )
+        .unwrap();
+        task.kill().unwrap();
+        let mut ended = [rustix::event::PollFd::new(&handle, rustix::event::PollFlags::IN)];
+        let limit = rustix::time::Timespec { tv_sec: 30, tv_nsec: 0 };
+        assert_eq!(rustix::event::poll(&mut ended, Some(&limit)), Ok(1));
+    }
 
     #[test]
     fn a_kill_takes_a_child_in_a_session_of_its_own() {
-        let key = format!("session-{}", std::process::id());
-        let host =
-            Isolation::open_without_cgroups(&Config { key, cpus: None, link: None }).unwrap();
-        let task =
-            host.task(TaskKey { task: tailbound_model::TaskId(1), job: JobId(1), committed: true });
-        task.create(Resources::default()).unwrap();
-        let (joiner, mut command) = (task.joiner().unwrap(), Command::new("sh"));
-        // SAFETY: `join` is async-signal-safe.
-        unsafe { command.pre_exec(move || joiner.join()) };
-        command.args(["-c", "setsid sh -c 'echo left; sleep 20; echo lives' & wait"]);
-        let mut main = command.stdout(Stdio::piped()).spawn().unwrap();
-        let mut lines = BufReader::new(main.stdout.take().unwrap()).lines().map(|it| it.unwrap());
-        assert_eq!(lines.next().unwrap(), "left");
-        task.kill().unwrap();
+        let (host, [task, _]) = host("session");
+        let (mut main, child) = start(&format!("ulimit -x 100; {CHILD}"), joiner(&task));
+        assert_killed(&task, child);
         main.wait().unwrap();
         host.teardown().unwrap();
-        assert_eq!(lines.next(), None);
+    }
+
+    #[test]
+    fn a_daemon_belongs_to_its_own_task_alone_also_if_a_guest_started_it() {
+        let (host, [first, second]) = host("daemon");
+        let (mut main, own) = start(DAEMON, joiner(&first));
+        let (mut guest, left) =
+            start(DAEMON, joiner(&second).invitation().unwrap().accept().unwrap());
+        assert_eq!(BTreeSet::from_iter(first.pids().unwrap()), [main.id(), own].into());
+        assert_killed(&first, own);
+        assert_eq!(BTreeSet::from_iter(second.pids().unwrap()), [guest.id(), left].into());
+        assert_killed(&second, left);
+        main.wait().and(guest.wait()).unwrap();
+        host.teardown().unwrap();
+    }
+
+    #[test]
+    fn an_adopted_task_keeps_a_child_that_loses_its_parent_later() {
+        let (host, [task, _]) = host("adopted");
+        let (mut main, child) = start(CHILD, Joiner::new(false, None, false));
+        task.adopt(main.id()).unwrap();
+        main.kill().and(main.wait()).unwrap();
+        assert_eq!((host.tasks(), task.pids().unwrap()), (vec![task.key()], vec![child]));
+        host.teardown().unwrap();
+    }
+
+    #[test]
+    fn tasks_that_cannot_be_listed_are_not_taken_for_none() {
+        let (host, _) = host("unlisted");
+        let key = format!("unlisted-{}", std::process::id());
+        let records = temporary_records(&Config { key, cpus: None, link: None }).unwrap();
+        assert_eq!(host.try_tasks().unwrap(), []);
+        fs::write(&records, "").unwrap();
+        let listed = [host.try_tasks(), Node::BATCH.tasks(&records, "as-cgroups")];
+        fs::remove_file(records).unwrap();
+        assert!(listed.iter().all(Result::is_err));
     }
 }

@@ -47,6 +47,8 @@ pub struct Socket {
     pub port: u16,
     /// Its inode, or 0 while it waits to be accepted.
     pub inode: u32,
+    /// Who opened it.
+    pub user: u32,
     /// Unread bytes; for a listener, connections that wait to be accepted.
     pub unread: u32,
     /// The time since data last arrived, give or take [`Sockets::resolution`].
@@ -291,6 +293,7 @@ fn parse(message: &[u8]) -> Option<Socket> {
         port: u16::from_be(u16_at(message, 4)?),
         unread: u32_at(message, 56)?,
         inode: u32_at(message, 68)?,
+        user: u32_at(message, 64)?,
         since_received: Duration::from_millis(since_received.into()),
         unanswered: has_received && (!has_sent || since_received < since_sent),
         sent: u64_at(info, 120)?,

@@ -123,7 +123,12 @@ fn a_task_over_its_memory_is_killed_or_the_gap_is_reported() {
     }
     let hog = host.start(SERVICE, "head -c 200000000 /dev/zero | tail");
     eventually("the kernel kills it", || hog.oom_kills() > 0);
-    assert!(hog.ran_out_of_own_memory());
+    assert_eq!(hog.ran_out_of_own_memory(), Some(true));
+    let adopted = Isolation::open(&host.config).unwrap().task(SERVICE);
+    adopted.adopt(host.children[0].id()).unwrap();
+    // Only cgroup v2 remembers it.
+    let is_v1 = fs::read_to_string("/proc/self/cgroup").unwrap().contains(":memory:");
+    assert_eq!(adopted.ran_out_of_own_memory(), (!is_v1).then_some(true));
 }
 
 /// A cgroup beneath this process's, as a unit's would be elsewhere. It is not made yet.
@@ -291,7 +296,9 @@ fn a_kill_for_a_limit_above_the_task_is_not_its_own() {
     };
     cached.as_file().sync_all().unwrap();
     fs::write(limit, "30000000").unwrap();
+    let adopted = Isolation::open(&host.config).unwrap().task(BATCH);
+    adopted.adopt(host.children[0].id()).unwrap();
     fs::write(go.path().join("go"), "").unwrap();
     eventually("the kernel kills it", || task.oom_kills() > 0);
-    assert!(!task.ran_out_of_own_memory());
+    assert_eq!([task, adopted].map(|it| it.ran_out_of_own_memory()), [Some(false); 2]);
 }

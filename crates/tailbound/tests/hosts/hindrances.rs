@@ -15,6 +15,7 @@ use tailbound_model::TaskState;
 
 use crate::{
     common::{self, eventually, small_config},
+    separation::Guest,
     support::*,
 };
 
@@ -58,126 +59,33 @@ async fn a_stranger_at_a_replicas_port_does_not_pass_its_check() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_listener_that_a_replica_left_holds_up_other_jobs_but_not_its_own() {
+async fn a_replica_turns_ready_only_on_its_own_listener_unless_its_check_is_external() {
     let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
-    let socket = common::hold_a_port();
-    let port = socket.local_addr().unwrap().port();
-    let fields = format!(
-        "class = 'reserved'\nports = {{ web = {port} }}\nready = {{ tcp = true, port = 'web' }}"
-    );
-    scratch.submit(&cluster, "db", "exec sleep 600", &fields).await;
-    let first = task_where(&cluster, "db", |task| task.pid.is_some()).await;
-    // It stands for a daemon that the agent cannot find.
-    let _daemon = socket.listen(1024).unwrap();
-    let waits = |it: &Task| it.reason.as_ref().is_some_and(|it| it.contains("another program"));
-    let is_ready = |task: &Task| {
-        assert!(!waits(task), "{task:?}");
-        task.ready
-    };
-    kill(first.pid.unwrap()).await;
-    task_where(&cluster, "db", |task| is_ready(task) && task.pid != first.pid).await;
-    let stop = || cluster.command().args(["stop", "db", "--wait"]).status().unwrap();
-    assert!(stop().success());
-    scratch.submit(&cluster, "db", "exec sleep 601", &fields).await;
-    task_where(&cluster, "db", |task| is_ready(task) && task.id != first.id).await;
-    assert!(stop().success());
-    scratch.submit(&cluster, "other", "exec sleep 600", &fields).await;
-    assert!(!task_where(&cluster, "other", |task| task.ready || waits(task)).await.ready);
-}
+    let _guest = Guest::without_root(&cluster, &scratch).await;
+    for host in ["host-1", "guest"] {
+        let socket = common::hold_a_port();
+        let port = socket.local_addr().unwrap().port();
+        let submit = async |name: &str, script: &str, more: &str| {
+            let check = format!("ready = {{ tcp = true, port = 'web'{more} }}");
+            let fields = format!("require.host = '{host}'\nports.web = {port}\n{check}");
+            scratch.submit(&cluster, name, script, &format!("class = 'reserved'\n{fields}")).await;
+        };
+        let (own, proxied) = (format!("own-{host}"), format!("proxied-{host}"));
+        let serve = format!("PORT={port} $TAILBOUND lab service & wait");
+        submit(&own, &format!("until [ -e $S/{own} ]; do sleep 0.1; done; {serve}"), "").await;
+        task_where(&cluster, &own, |task| task.pid.is_some()).await;
+        let stranger = socket.listen(1024).unwrap();
+        let waits = |it: &Task| it.reason.as_ref().is_some_and(|it| it.contains("another program"));
+        assert!(!task_where(&cluster, &own, |task| task.ready || waits(task)).await.ready);
+        drop(stranger);
+        scratch.touch(&own);
+        ready_task(&cluster, &own).await;
+        assert!(cluster.command().args(["stop", &own, "--wait"]).status().unwrap().success());
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_listener_that_came_while_a_replica_was_stopping_holds_up_its_job() {
-    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
-    let socket = common::hold_a_port();
-    let port = socket.local_addr().unwrap().port();
-    let fields = format!(
-        "class = 'reserved'\nstop_timeout = '5m'\nports = {{ web = {port} }}\n\
-         ready = {{ tcp = true, port = 'web' }}"
-    );
-    let script = "stop() { echo asked >> $S/steps; }; trap stop TERM; echo began >> $S/steps; \
-        until [ -e $S/go ]; do sleep 0.1; done";
-    scratch.submit(&cluster, "db", script, &fields).await;
-    let has_taken = async |steps| (scratch.lines("steps").len() >= steps).then_some(());
-    eventually("the start", async || has_taken(1).await).await;
-    assert!(cluster.command().args(["stop", "db"]).status().unwrap().success());
-    eventually("SIGTERM", async || has_taken(2).await).await;
-    let _stranger = socket.listen(1024).unwrap();
-    fs::write(scratch.path("go"), "").unwrap();
-    assert!(cluster.command().args(["stop", "db", "--wait"]).status().unwrap().success());
-    scratch.submit(&cluster, "db", "exec sleep 600", &fields).await;
-    let waits = |it: &Task| it.reason.as_ref().is_some_and(|it| it.contains("another program"));
-    assert!(!task_where(&cluster, "db", |task| task.ready || waits(task)).await.ready);
-}
-
-/// A replica `db` that runs, with its job's fields and a socket at the fixed port of its check.
-async fn replica_with_a_port(
-    cluster: &Cluster,
-    scratch: &Scratch,
-) -> (Task, String, tokio::net::TcpSocket) {
-    let socket = common::hold_a_port();
-    let port = socket.local_addr().unwrap().port();
-    let check = "ready = { tcp = true, port = 'web' }";
-    let fields = format!("class = 'reserved'\nports = {{ web = {port} }}\n{check}");
-    scratch.submit(cluster, "db", "exec sleep 600", &fields).await;
-    (task_where(cluster, "db", |task| task.pid.is_some()).await, fields, socket)
-}
-
-fn waits_for(task: &Task, words: &str) -> bool {
-    task.pid.is_none() && task.reason.as_ref().is_some_and(|it| it.contains(words))
-}
-
-/// A listener comes, and the replica crashes twice. Says whether the job's next task is let start.
-async fn starts_after_crashes(comes_while_it_runs: bool) -> bool {
-    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
-    let (first, fields, socket) = replica_with_a_port(&cluster, &scratch).await;
-    let work = work_folder(&first);
-    // No launch succeeds while a file has the place of its folder.
-    let crash = async |task: &Task| {
-        fs::remove_dir_all(&work).and_then(|()| fs::write(&work, "")).unwrap();
-        kill(task.pid.unwrap()).await;
-        task_where(&cluster, "db", |task| waits_for(task, "working folder")).await;
-    };
-    if !comes_while_it_runs {
-        crash(&first).await;
+        let _proxy = TcpListener::bind(("0.0.0.0", port)).unwrap();
+        submit(&proxied, "exec sleep 600", ", external = true").await;
+        ready_task(&cluster, &proxied).await;
     }
-    let _listener = socket.listen(1024).unwrap();
-    if comes_while_it_runs {
-        crash(&first).await;
-    }
-    fs::remove_file(&work).unwrap();
-    crash(&task_where(&cluster, "db", |task| task.pid.is_some()).await).await;
-    assert!(cluster.command().args(["stop", "db", "--wait"]).status().unwrap().success());
-    scratch.submit(&cluster, "db", "exec sleep 601", &fields).await;
-    let is_decided =
-        |it: &Task| it.id != first.id && (it.ready || waits_for(it, "another program"));
-    task_where(&cluster, "db", is_decided).await.ready
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_listener_of_a_replica_that_crashed_while_its_agent_was_down_does_not_hold_it_up() {
-    let (mut cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
-    let (first, _, socket) = replica_with_a_port(&cluster, &scratch).await;
-    let _daemon = socket.listen(1024).unwrap();
-    ready_task(&cluster, "db").await;
-    cluster.kill("host-1").unwrap();
-    kill(first.pid.unwrap()).await;
-    cluster.restart("host-1").unwrap();
-    let is_decided =
-        |it: &Task| it.pid != first.pid && (it.ready || waits_for(it, "another program"));
-    assert!(task_where(&cluster, "db", is_decided).await.ready);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_listener_that_a_crashing_replica_left_does_not_hold_up_its_job() {
-    assert!(starts_after_crashes(true).await);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_listener_that_came_between_a_replicas_crashes_holds_up_its_job() {
-    if !is_root() {
-        return eprintln!("skipped: it needs root");
-    }
-    assert!(!starts_after_crashes(false).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

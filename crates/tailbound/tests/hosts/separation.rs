@@ -86,6 +86,7 @@ async fn a_host_that_enrols_again_keeps_the_labels_of_its_earlier_token() {
 /// An agent named `guest` that the harness does not run.
 pub struct Guest {
     process: Child,
+    agent: Command,
     teardown: Command,
 }
 
@@ -126,7 +127,7 @@ impl Guest {
         agent.args(["--relays", listen, "--join", cluster.node("server-1").api.as_ref().unwrap()]);
         agent.arg("--volume-dir").arg(folder.with_extension(format!("volumes-{user}")));
         agent.args(["--label", &format!("user={user}")]).env("TAILBOUND_JOIN_TOKEN", token);
-        Self { process: agent.spawn().unwrap(), teardown }
+        Self { process: agent.spawn().unwrap(), agent, teardown }
     }
 }
 
@@ -185,7 +186,11 @@ async fn an_agent_changes_its_user_only_once_the_old_users_tasks_have_ended() {
     if !is_root() {
         return;
     }
-    for (before, after, data_dir) in [(NOBODY, 0, "old"), (NOBODY, 0, "new"), (0, NOBODY, "old")] {
+    let changes = [(NOBODY, 0, "old"), (NOBODY, 0, "new"), (0, NOBODY, "old"), (0, NOBODY, "new")];
+    let moves = [(NOBODY, 0, "new"), (0, NOBODY, "new")].map(|it| (it, true));
+    for ((before, after, data_dir), moves_tasks) in
+        changes.map(|it| (it, false)).into_iter().chain(moves)
+    {
         let (cluster, scratch) = (common::start(small_config(0)).await, Scratch::new());
         let token = async || {
             let (name, labels) = (Some("guest".into()), Default::default());
@@ -193,7 +198,14 @@ async fn an_agent_changes_its_user_only_once_the_old_users_tasks_have_ended() {
             cluster.client().create_join_token(&wanted).await.unwrap().token
         };
         let start = async |data_dir, user| {
-            Guest::start_in(&cluster, &scratch.path(data_dir), None, user, &token().await)
+            let tasks = moves_tasks.then(|| scratch.path(&format!("tasks-{user}")));
+            Guest::start_in(
+                &cluster,
+                &scratch.path(data_dir),
+                tasks.as_deref(),
+                user,
+                &token().await,
+            )
         };
         let mut old = start("old", before).await;
         scratch.submit(&cluster, "db", "exec sleep 600", "").await;
@@ -209,6 +221,49 @@ async fn an_agent_changes_its_user_only_once_the_old_users_tasks_have_ended() {
         let _new = start(data_dir, after).await;
         task_where(&cluster, "db", |task| task.pid.is_some_and(|it| it != pid)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn roots_teardown_of_another_users_host_says_that_its_volumes_stay() {
+    if !is_root() {
+        return;
+    }
+    let (cluster, scratch) = (common::start(small_config(0)).await, Scratch::new());
+    let mut guest = Guest::without_root(&cluster, &scratch).await;
+    scratch.submit(&cluster, "db", "exec sleep 600", "").await;
+    let pid = ready_task(&cluster, "db").await.pid.unwrap();
+    guest.process.kill().and_then(|()| guest.process.wait()).unwrap();
+    for _also_with_no_task_folder in 0..2 {
+        let ran = cluster
+            .command()
+            .args(guest.teardown.get_args())
+            .arg("--with-volumes")
+            .output()
+            .unwrap();
+        let said = String::from_utf8_lossy(&ran.stderr);
+        assert!(!ran.status.success() && said.contains("ran as user 65534"), "{said}");
+    }
+    until_dead(pid).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_root_a_task_ends_with_its_daemons_whatever_becomes_of_the_temporary_folder() {
+    let (cluster, scratch) = (common::start(small_config(0)).await, Scratch::new());
+    let mut guest = Guest::without_root(&cluster, &scratch).await;
+    let daemon = "echo $(env -i setsid sh -c 'echo $$; exec sleep 600 >&- 2>&-' &)";
+    let script = format!("trap 'echo >> $S/asked; exit' TERM; {daemon}; sleep 600 & wait");
+    scratch.submit(&cluster, "db", &script, "").await;
+    ready_task(&cluster, "db").await;
+    let own = logs_with(&cluster, "db", "\n").await;
+    let left = common::cli::run(common::cli::exec(&cluster, "db", daemon), "", "").out;
+    let daemons = [own, left].map(|pid| pid.trim().parse().unwrap());
+
+    guest.process.kill().and_then(|()| guest.process.wait()).unwrap();
+    guest.process = guest.agent.env("TMPDIR", scratch.path("")).spawn().unwrap();
+    settle(&cluster, "guest", "back").await;
+    assert!(daemons.into_iter().all(is_alive));
+    assert!(cluster.command().args(["stop", "db", "--wait"]).status().unwrap().success());
+    assert!(scratch.lines("asked").len() == 1 && !daemons.into_iter().any(is_alive));
 }
 
 /// Starts `host-1` afresh, with a new token for `name`.

@@ -161,6 +161,46 @@ async fn a_timeout_fails_the_task_that_outlived_it_while_the_keeper_was_paused_t
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_keeper_stops_a_task_at_its_timeout_while_the_agent_is_down() {
+    let (mut cluster, scratch) = start().await;
+    let fields = "tasks = 1\nretries = 0\ntimeout = '10s'\nstop_timeout = '5s'";
+    scratch.submit(&cluster, "slow", SAVER, fields).await;
+    scratch.submit(&cluster, "timely", "exec sleep 600", "tasks = 1\ntimeout = '1h'").await;
+    let slow = task_in(&cluster, "slow", TaskState::Running).await.pid.unwrap();
+    let timely = task_in(&cluster, "timely", TaskState::Running).await.pid.unwrap();
+    cluster.kill("host-1").unwrap();
+    until_dead(slow).await;
+    assert!(scratch.lines("asked").len() == 1 && is_alive(timely));
+    cluster.restart("host-1").unwrap();
+    let reason = task_in(&cluster, "slow", TaskState::Failed).await.reason.unwrap();
+    assert!(reason.contains("timed out"), "{reason}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exit_that_nobody_saw_on_either_side_of_the_timeout_is_no_success() {
+    use rustix::process::{Pid, kill_process};
+    const LIMIT: Duration = Duration::from_secs(10);
+    let (mut cluster, scratch) = start().await;
+    let fields = format!("tasks = 1\nretries = 0\ntimeout = '{LIMIT:?}'");
+    scratch.submit(&cluster, "slow", WAITER, &fields).await;
+    let running = task_in(&cluster, "slow", TaskState::Running).await;
+    let keeper = keeper_of(&running);
+    let reaper = status(keeper, "PPid").unwrap().parse().unwrap();
+    let signal =
+        |pid: u32, signal| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    // In this order nobody applies the floor, which would leave the task frozen.
+    [reaper, keeper].into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    cluster.kill("host-1").unwrap();
+    kill(keeper).await;
+    sleep(LIMIT).await;
+    scratch.touch("go");
+    until_dead(running.pid.unwrap()).await;
+    signal(reaper, Signal::CONT);
+    cluster.restart("host-1").unwrap();
+    assert_ne!(task_in(&cluster, "slow", TaskState::Succeeded).await.id, running.id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_check_whose_answer_waited_for_a_paused_agent_does_not_fail() {
     let (cluster, scratch) = start().await;
     let live = "live = { http = '/', interval = '100ms', timeout = '5s', failures = 1 }";

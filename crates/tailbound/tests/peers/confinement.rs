@@ -54,6 +54,10 @@ async fn a_container_is_kept_from_the_kernels_risky_parts_and_can_still_fork() {
         (libc::SYS_io_uring_setup, "0, 0".into(), libc::EPERM),
         (libc::SYS_unshare, new_user.to_string(), libc::EPERM),
         (libc::SYS_socket, format!("{}, 1, 0", libc::AF_UNIX), 0),
+        (libc::SYS_socket, format!("{}, 1, 0", libc::AF_INET), 0),
+        (libc::SYS_socket, format!("{}, 3, 0", libc::AF_PACKET), libc::ENOSYS),
+        // With no filter, this has another error.
+        (libc::SYS_fsopen, "0, 0".into(), libc::ENOSYS),
     ];
     let tries = calls.iter().map(|(call, arguments, _)| format!("e(syscall({call}, {arguments}))"));
     let script = format!(

@@ -256,6 +256,9 @@ async fn a_command_in_a_container_is_confined_as_its_task_is() {
     );
     assert_eq!((ran.code, ran.out, &*ran.err), (7, told, "input"));
     Going::try_terminal(exec(&cluster, "c", Going::TERMINAL_SCRIPT)).await;
+    let others = "for it in /proc/[0-9]*; do [ $it = /proc/$$ ] || cat $it/cmdline; done; : needle";
+    let seen = cli::run(exec(&cluster, "c", others), "", "").out;
+    assert!(seen.contains("sleep") && !seen.contains("needle"), "{seen}");
 
     let mut going = Going::piped(exec(&cluster, "c", "echo $$ > pid; echo waits; exec sleep 600"));
     going.until("waits").await;

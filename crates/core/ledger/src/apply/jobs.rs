@@ -229,8 +229,8 @@ impl Ledger {
     }
 
     fn create(&mut self, current: Release) -> JobId {
+        self.hold_user(&current.spec.name, !current.spec.template.volumes.is_empty());
         self.records.remove(&current.spec.name);
-        self.hold_user(&current.spec.name);
         self.last_job += 1;
         let id = JobId(self.last_job);
         self.job_ids.insert(current.spec.name.clone(), id);

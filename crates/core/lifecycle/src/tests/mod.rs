@@ -100,7 +100,14 @@ fn stopped(task: &TaskAssignment) -> TaskAssignment {
 
 fn with_check(mut task: TaskAssignment, purpose: Purpose) -> TaskAssignment {
     let (interval, timeout) = (Duration::from_secs(1), Duration::from_secs(1));
-    let check = Some(Check { probe: Probe::Tcp, port: None, interval, timeout, failures: 2 });
+    let check = Some(Check {
+        probe: Probe::Tcp,
+        port: None,
+        interval,
+        timeout,
+        failures: 2,
+        external: false,
+    });
     let template = Arc::make_mut(&mut task.template);
     *(if purpose == Purpose::Ready { &mut template.ready } else { &mut template.live }) =
         check.map(Box::new);
@@ -345,7 +352,7 @@ fn an_evicted_task_has_its_whole_time_to_save_unless_it_is_filling_the_disk() {
 
 #[test]
 fn a_kill_for_the_hosts_lack_of_memory_is_not_blamed_on_the_task() {
-    let reached = Reached { killed: 1, host_ran_out: true, refused: 0 };
+    let reached = Reached { killed: 1, lack: crate::Lack::Hosts, refused: 0 };
     for (task, end) in
         [(task(Class::BestEffort, true), "Evicted"), (task(Class::Reserved, false), "Backoff")]
     {
@@ -355,6 +362,15 @@ fn a_kill_for_the_hosts_lack_of_memory_is_not_blamed_on_the_task() {
         assert!(said.contains(end) && said.contains("its host ran out of memory"), "{said}");
         assert!(!said.contains("raise"), "{said}");
     }
+}
+
+#[test]
+fn a_kill_for_an_unknown_lack_of_memory_blames_nobody() {
+    let mut host = Host::running(&task(Class::BestEffort, true));
+    let reached = Reached { killed: 1, lack: crate::Lack::Unknown, refused: 0 };
+    host.life.handle_limits(host.now, ONE, reached);
+    let said = host.exited(1, Exit::Signal(9), true);
+    assert!(said.contains("Evicted") && said.contains("or for its host's lack"), "{said}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use tailbound_ledger::{JobState, Outcome, RECORD_RETENTION};
 use tailbound_model::TaskState;
 use tailbound_planner::Request;
+use tailbound_wire::UserNumber;
 
 use crate::world::{IDLE, Program, World, submit};
 
@@ -130,4 +131,44 @@ fn a_job_that_runs_again_from_its_record_shares_no_user() {
         let users = Vec::from_iter(tasks.values().map(|task| task.user));
         assert!(users.len() == 2 && users[0] != users[1], "{users:?}");
     }
+}
+
+/// Runs a batch job to its end, and returns its user.
+fn user_of_a_run(world: &mut World, job: &str) -> UserNumber {
+    world.programs.insert("work", IDLE);
+    world.accept(job);
+    world.run(2);
+    let tasks = world.ledger.assignment(world.host("h1")).tasks;
+    let [task] = &Vec::from_iter(tasks.values())[..] else { panic!("{tasks:?}") };
+    world.request(Request::Stop { job: task.job_name.clone() });
+    world.run(5);
+    task.user.unwrap_or_else(|| UserNumber::usual(task.job_name.as_str()))
+}
+
+#[test]
+fn the_user_of_an_ended_job_goes_to_no_other_name_and_stays_with_its_record() {
+    // The two names have the same usual user.
+    let (first, second) = ("job-4251 work; tasks = 1", "job-16880 work; tasks = 1");
+    for (version, wait) in [(2, DAY), (3, DAY), (3, RECORD_RETENTION.as_secs() + DAY)] {
+        let mut world = World::at_version(version, 1, 4.0);
+        let own = user_of_a_run(&mut world, first);
+        assert_eq!(own == UserNumber::usual("job-4251"), version == 2);
+        world.raise(3);
+        world.skip(wait);
+        assert_ne!(user_of_a_run(&mut world, second), own);
+        let again = user_of_a_run(&mut world, &format!("{first}; env = {{ A = 'b' }}"));
+        assert_eq!(again == own, wait == DAY);
+    }
+}
+
+#[test]
+fn a_restored_cluster_does_not_count_out_the_users_that_its_backup_missed() {
+    let mut world = World::new(1, 4.0);
+    user_of_a_run(&mut world, "early work; tasks = 1");
+    let mut backup = world.ledger.clone();
+    let missed = user_of_a_run(&mut world, "missed work; tasks = 1");
+    backup.begin_epoch(7);
+    world.ledger = backup;
+    world.run(30);
+    assert_ne!(user_of_a_run(&mut world, "later work; tasks = 1"), missed);
 }

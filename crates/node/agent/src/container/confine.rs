@@ -1,7 +1,7 @@
 //! The parts of the kernel that a container does not reach.
 //!
 //! Its user has no capability, so the kernel itself refuses whatever needs one. These lists cover the
-//! rest: what any user may do, but few programs need and many escapes have used.
+//! rest. It may make only the system calls that are listed, so one that a later kernel adds is refused.
 
 use serde_json::{Value, json};
 
@@ -25,7 +25,24 @@ pub const HIDDEN_PATHS: [&str; 12] = [
 pub const READ_ONLY_PATHS: [&str; 5] =
     ["/proc/bus", "/proc/fs", "/proc/irq", "/proc/sys", "/proc/sysrq-trigger"];
 
-const REFUSED_CALLS: [&str; 20] = [
+/// The calls that ordinary programs make, on any architecture. Podman's and Docker's default filters allow
+/// much the same. `socket` and `clone` have rules of their own.
+const ALLOWED_CALLS: &str = include_str!("allowed-calls.txt");
+
+/// The other families are drivers that few use, and the sockets to the hypervisor.
+const SOCKET_FAMILIES: [i32; 4] = [libc::AF_UNIX, libc::AF_INET, libc::AF_INET6, libc::AF_NETLINK];
+
+/// These fail with `EPERM`, which programs expect of them. Any other call seems not to exist, so that a
+/// program falls back on an older one.
+const REFUSED_CALLS: &[&str] = &[
+    // These need a capability.
+    "chroot",
+    "clock_settime",
+    "mount",
+    "pivot_root",
+    "sethostname",
+    "settimeofday",
+    "umount2",
     // A namespace of users would give back every capability.
     "unshare",
     "setns",
@@ -62,18 +79,23 @@ const ARCHITECTURES: &[&str] = cfg_select! {
 
 /// The filter on a container's system calls.
 pub fn seccomp() -> Value {
-    let refuse = |names: &[&str], error: i32, args: Value| json!({"names": names, "action": "SCMP_ACT_ERRNO", "errnoRet": error, "args": args});
-    let flag = libc::CLONE_NEWUSER;
-    let makes_users =
-        json!([{"index": 0, "op": "SCMP_CMP_MASKED_EQ", "value": flag, "valueTwo": flag}]);
+    let allow = |names: &[&str], args: Value| json!({"names": names, "action": "SCMP_ACT_ALLOW", "args": args});
+    let makes_users = |is: i32| json!([{"index": 0, "op": "SCMP_CMP_MASKED_EQ", "value": libc::CLONE_NEWUSER, "valueTwo": is}]);
+    let refuse = |names: &[&str], args: Value| json!({"names": names, "action": "SCMP_ACT_ERRNO", "errnoRet": libc::EPERM, "args": args});
+    let sockets = SOCKET_FAMILIES.map(|family| {
+        allow(&["socket"], json!([{"index": 0, "op": "SCMP_CMP_EQ", "value": family}]))
+    });
+    let others = [
+        allow(&Vec::from_iter(ALLOWED_CALLS.split_whitespace()), json!([])),
+        refuse(REFUSED_CALLS, json!([])),
+        // No filter can read the flags of `clone3`, so it is not listed, and the C library calls this.
+        allow(&["clone"], makes_users(0)),
+        refuse(&["clone"], makes_users(libc::CLONE_NEWUSER)),
+    ];
     json!({
-        "defaultAction": "SCMP_ACT_ALLOW",
+        "defaultAction": "SCMP_ACT_ERRNO",
+        "defaultErrnoRet": libc::ENOSYS,
         "architectures": ARCHITECTURES,
-        "syscalls": [
-            refuse(&REFUSED_CALLS, libc::EPERM, json!([])),
-            refuse(&["clone"], libc::EPERM, makes_users),
-            // No filter can read its flags. On this answer the C library calls `clone`.
-            refuse(&["clone3"], libc::ENOSYS, json!([])),
-        ],
+        "syscalls": Vec::from_iter(others.into_iter().chain(sockets)),
     })
 }

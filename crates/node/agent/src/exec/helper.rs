@@ -29,7 +29,6 @@ use tailbound_isolation::{Invitation, Joiner};
 use tailbound_model::TaskId;
 
 use crate::{
-    brand::Brand,
     container::{self, init},
     folder::Folder,
     keeper::{self, Launched},
@@ -38,6 +37,13 @@ use crate::{
 
 /// Holds the [`Orders`].
 const VARIABLE: &str = "TAILBOUND_EXEC";
+
+/// Names the variable that holds one of the command's words. As arguments, they would be found by a
+/// `pgrep -f` in a container, where a copy of the helper waits for the command.
+fn word_variable(place: usize) -> String {
+    format!("{VARIABLE}_{place}")
+}
+
 /// How often it looks whether the task and the agent are still there.
 const LOOK_INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 
@@ -56,13 +62,13 @@ pub(super) struct Orders {
     pub term: Option<String>,
     pub group: Invitation,
     pub agent: u32,
-    pub brand: Option<Brand>,
 }
 
 impl Orders {
     pub fn command(&self, folder: &Folder, words: &[String]) -> Result<Command> {
         let mut command = keeper::own_command("agent-exec", folder);
-        command.arg("--").args(words).env_clear().env(VARIABLE, serde_json::to_string(self)?);
+        command.env_clear().env(VARIABLE, serde_json::to_string(self)?);
+        command.envs((0..).map(word_variable).zip(words));
         command.process_group(0);
         let keep_early_signals = || {
             init::mask_signals(libc::SIG_BLOCK);
@@ -84,11 +90,13 @@ struct Helper {
     pid_file: PathBuf,
 }
 
-pub fn run(folder: &Folder, words: &[String]) -> Result<ExitCode> {
+pub fn run(folder: &Folder) -> Result<ExitCode> {
     let signals = init::mask_signals(libc::SIG_BLOCK);
     // SAFETY: nothing is open yet but what the agent's own parent leaked.
     unsafe { keeper::close_from(libc::STDERR_FILENO + 1) };
     let orders: Orders = serde_json::from_str(&std::env::var(VARIABLE)?)?;
+    let words = Vec::from_iter((0..).map_while(|place| std::env::var(word_variable(place)).ok()));
+    ensure!(!words.is_empty(), "no command was given");
     let (task, joiner) = (orders.task, orders.group.accept().context("the task is not running")?);
     let main = keeper::launched(folder, task).context("the task is not running")?;
     let open = |kind: &&str| File::open(format!("/proc/{}/ns/{kind}", main.process.pid));
@@ -111,7 +119,7 @@ pub fn run(folder: &Folder, words: &[String]) -> Result<ExitCode> {
     }
     let pid_file = folder.bundle(task).join(format!("exec-{}", std::process::id()));
     let helper = Helper { orders, main, folder: folder.clone(), namespaces, pid_file };
-    let command = helper.command(words)?;
+    let command = helper.command(&words)?;
     let (moved, mut tell_moved) = io::pipe()?;
     let child = fork(|| {
         let Err(error) = helper.become_command(command, &joiner, moved);
@@ -182,7 +190,6 @@ impl Helper {
         drop(moved);
         // This writes to `/proc` as root, so it comes before any mounts that the task may have made.
         joiner.settle()?;
-        let _it_runs_without = self.orders.brand.map(Brand::take_on);
         if self.orders.term.is_some() {
             rustix::process::ioctl_tiocsctty(io::stdin())?;
         }

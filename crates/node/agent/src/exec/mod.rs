@@ -98,7 +98,6 @@ impl Sessions {
             term: terminal.map(|it| it.term.clone()),
             group: self.isolation.task(launch::key(task, &assignment)).joiner()?.invitation()?,
             agent: std::process::id(),
-            brand: crate::brand::Brand::of(&self.folder, &self.isolation),
         };
         let (session, over) = Session::start(orders.command(&self.folder, command)?, terminal)?;
         self.begun.lock().insert(id);

@@ -165,8 +165,6 @@ pub fn own_command(name: &str, folder: &Folder) -> Command {
 fn start(folder: &Folder) -> io::Result<tokio::process::Child> {
     let mut command = own_command("agent-reaper", folder);
     command.env_clear().env("NO_COLOR", "1").current_dir("/");
-    // Without cgroups, `isolation` keeps its state in the temporary folder.
-    command.env("TMPDIR", std::env::temp_dir());
     command.envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
     command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(File::create(folder.keeper_log())?);
     tokio::process::Command::from(command).spawn()
@@ -212,17 +210,25 @@ pub fn end_helpers(folder: &Folder) -> anyhow::Result<()> {
 }
 
 fn is_helper(pid: u64, folder: &Folder) -> bool {
-    const NAMES: [&str; 4] =
-        ["agent-reaper", "agent-keeper", "agent-router", "agent-router-worker"];
     // A command line is read under a lock that a frozen or starved task may hold, so tasks are passed over.
     let process = PathBuf::from(format!("/proc/{pid}"));
-    let may_be = process.metadata().is_ok_and(|it| it.uid() == geteuid().as_raw())
-        && process.join("cwd").read_link().is_ok_and(|it| it == Path::new("/"));
-    let line =
-        may_be.then(|| std::fs::read(process.join("cmdline")).ok()).flatten().unwrap_or_default();
+    process.metadata().is_ok_and(|it| it.uid() == geteuid().as_raw())
+        && process.join("cwd").read_link().is_ok_and(|it| it == Path::new("/"))
+        && folder_of(pid).is_some_and(|path| path.starts_with(folder.root()))
+}
+
+/// The folders that the helper processes of all this machine's users name.
+pub fn folders_in_use() -> impl Iterator<Item = PathBuf> {
+    folder::numbered("/proc".as_ref()).into_iter().filter_map(folder_of)
+}
+
+fn folder_of(helper: u64) -> Option<PathBuf> {
+    const NAMES: [&str; 4] =
+        ["agent-reaper", "agent-keeper", "agent-router", "agent-router-worker"];
+    let line = std::fs::read(format!("/proc/{helper}/cmdline")).ok()?;
     let mut words = line.split(|byte| *byte == 0).skip(1).map(OsStr::from_bytes);
-    words.next().is_some_and(|name| NAMES.iter().any(|it| name == *it))
-        && words.next().is_some_and(|path| Path::new(path).starts_with(folder.root()))
+    words.next().filter(|name| NAMES.iter().any(|it| name == it))?;
+    words.next().map(PathBuf::from)
 }
 
 #[cfg(test)]

@@ -77,7 +77,10 @@ impl Floor {
         let thread = vital::thread("floor", move || {
             let stands = |time| lifted.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
             let record = |task| Record::load(&folder.record(task)).ok().flatten();
-            let is_stopping = |task| record(task).is_some_and(|it| it.memo.asked.is_some());
+            let is_stopping = |task| {
+                record(task).is_some_and(|it| it.memo.asked.is_some())
+                    || folder.overran(task).exists()
+            };
             while let Err(error) = stand_by(&isolation, &folder.speeds(), is_stopping, stands) {
                 tracing::warn!(%error, "cannot hold best-effort work to the floor");
                 if !stands(LEASE_AT_THE_FLOOR) {

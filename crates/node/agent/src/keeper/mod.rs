@@ -1,7 +1,7 @@
 //! The keeper: one small process per host that lets tasks outlive their agent.
 //!
 //! It is the parent of every task, so it holds their exit codes, and it copies their output to the
-//! logs. It decides only one thing: when the agent dies or its guard stops, it applies the floor. It
+//! logs. It decides only when the agent dies or its guard stops: then it applies the floor and tasks' timeouts. It
 //! leaves once it has neither an agent nor a task. Its own parent is a [`reaper`].
 
 mod bookmark;
@@ -12,6 +12,7 @@ mod floor;
 mod mounts;
 mod namespaces;
 mod output;
+mod overdue;
 mod overrun;
 mod process;
 mod protocol;
@@ -26,7 +27,7 @@ use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
 use anyhow::Context;
 pub use bookmark::{keep_last as keep_last_bookmark, lost_output};
-pub use client::{Client, dismiss, end_helpers, own_command};
+pub use client::{Client, dismiss, end_helpers, folders_in_use, own_command};
 use data_dir::DataDir;
 pub use floor::lease_renewal;
 use floor::{Floor, LEASE, Leases};
@@ -87,7 +88,7 @@ pub fn run(folder: Folder) -> anyhow::Result<()> {
     let root = fs::File::open(folder.root())?;
     root.lock_shared()?;
     let setup: Setup = folder::load(&folder.setup())?;
-    let isolation = Isolation::open_at(&setup.isolation, &setup.home)?;
+    let isolation = crate::groups::open(&folder, &setup.isolation, &setup.home)?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     tokio::task::LocalSet::new().block_on(&runtime, async {
@@ -104,6 +105,7 @@ pub fn run(folder: Folder) -> anyhow::Result<()> {
             lease_ends,
             span_port: None,
             floor: None,
+            overdue: Default::default(),
         }
         .serve()
         .await
@@ -121,6 +123,7 @@ struct Keeper {
     /// Where tasks send their spans, kept from tasks and other hosts while the agent is away.
     span_port: Option<crate::ports::Hold>,
     floor: Option<Floor>,
+    overdue: overdue::Overdue,
 }
 
 /// The connection to the one agent that a host can have.
@@ -229,6 +232,8 @@ impl Keeper {
         }
         if self.floor.is_none() {
             self.isolation.close_counters();
+        } else {
+            self.overdue.stop_all(clock::now(), &self.folder, &self.isolation);
         }
         let silence = clock::now().since(self.heard);
         if !connected && silence > ABANDONED && self.data_dir.was_deleted() {

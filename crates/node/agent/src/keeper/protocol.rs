@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Leads every message. Raise it whenever an agent must not go on with an older keeper.
-const FORMAT: u8 = 9;
+const FORMAT: u8 = 10;
 
 /// From the agent.
 #[derive(Debug, Serialize, Deserialize)]

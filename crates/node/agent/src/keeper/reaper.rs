@@ -91,7 +91,8 @@ pub fn run(folder: &Folder) -> anyhow::Result<ExitCode> {
     while let Some((zombie, exit)) = next_zombie()? {
         let is_it = |_: &_, process: &mut Identity| process.pid == zombie.as_raw_pid() as u32;
         // A SIGKILL with no keeper about is most likely the host's doing, and so costs no retry.
-        for (task, process) in tasks.extract_if(.., is_it).filter(|_| exit != Exit::Signal(9)) {
+        let counts = |task| exit != Exit::Signal(9) && !runs::is_unwitnessed(folder, task);
+        for (task, process) in tasks.extract_if(.., is_it).filter(|it| counts(it.0)) {
             let seen = written_by(process.pid).map(|written| Seen::now(folder, written));
             note(folder, task, &process, &exit, seen);
         }

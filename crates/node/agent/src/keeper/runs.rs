@@ -32,9 +32,9 @@ use super::{
     spawn, stage,
 };
 use crate::{
-    brand::{Brand, has_cgroups},
     delivery,
     folder::{self, Folder},
+    groups::{self, has_cgroups},
     logs::Writer,
     record::Record,
 };
@@ -207,10 +207,8 @@ impl Runs {
         let tasks = Vec::from_iter(self.0.runs.borrow().keys().copied());
         tasks.into_iter().for_each(|task| self.kill(task));
         // A successor does this itself, and its tasks have the same brand.
-        if !self.0.folder.agent_lock().exists()
-            && let Some(brand) = Brand::of(&self.0.folder, &self.0.isolation)
-        {
-            brand.kill_once();
+        if !self.0.folder.agent_lock().exists() {
+            groups::branded(&self.0.folder.key()).iter().for_each(Identity::kill);
         }
     }
 
@@ -244,11 +242,10 @@ impl Runs {
                 it.run.attempt == launch.attempt && Some(it.started) >= started && !it.has_exited()
             })
         };
-        let (work, brand) = (folder.work(task), Brand::of(folder, isolation));
+        let work = folder.work(task);
         // SAFETY: passed on to the caller.
-        let (pid, failure) = unsafe {
-            spawn::fork(launch, (isolation, brand), &work, &output, is_written_down, copy)
-        }?;
+        let (pid, failure) =
+            unsafe { spawn::fork(launch, isolation, &work, &output, is_written_down, copy) }?;
         if launch.namespaces && !launch.key.committed {
             let _it_may_have_ended = custody::hand_over_mounts(pid.as_raw_pid() as u32);
         }
@@ -337,7 +334,11 @@ impl Runs {
     async fn watch(self, task: TaskId, attempt: u32, handle: OwnedFd, failure: Option<UnixStream>) {
         let started = self.0.runs.borrow().get(&task).map(|stored| stored.started);
         let deadline = started.and_then(|started| deadline(&self.0.folder, task, started));
-        let race = deadline.and_then(|deadline| Race::start(&handle, deadline).ok());
+        let has_ended = lives(&self.0.folder, task) == Some(false);
+        let is_in_doubt = failure.is_none() && has_ended && is_unwitnessed(&self.0.folder, task);
+        let race = deadline
+            .filter(|_| !is_in_doubt)
+            .and_then(|deadline| Race::start(&handle, deadline).ok());
         let mut reason = String::new();
         if let Some(mut failure) = failure {
             let _ = failure.read_to_string(&mut reason).await;
@@ -356,7 +357,7 @@ impl Runs {
             note_overrun(&self.0.folder, task);
         }
         let (exit, zombie) = ended.ok().unzip();
-        let exit = match (exit.unwrap_or(Exit::Unseen), &main) {
+        let exit = match (exit.filter(|_| !is_in_doubt).unwrap_or(Exit::Unseen), &main) {
             (Exit::Unseen, Some(main)) => reaper::await_note(&self.0.folder, task, main).await,
             (exit, _) => exit,
         };
@@ -458,10 +459,20 @@ fn note_overrun(folder: &Folder, task: TaskId) {
     }
 }
 
+/// Whether the task's `timeout` has passed with nobody seeing it alive then. An exit that is first seen
+/// now may have come on either side of it.
+pub fn is_unwitnessed(folder: &Folder, task: TaskId) -> bool {
+    stored_deadline(folder, task).is_some_and(|it| it < clock::now())
+        && !folder.overran(task).exists()
+}
+
+fn stored_deadline(folder: &Folder, task: TaskId) -> Option<Mono> {
+    deadline(folder, task, folder::load::<Stored>(&folder.run(task)).ok()?.started)
+}
+
 /// Does for the `tasks` of a dead keeper what that did at their timeouts. It returns after the last.
 pub fn witness_timeouts(folder: &Folder, tasks: Vec<TaskId>) {
-    let started = |task| Some(folder::load::<Stored>(&folder.run(task)).ok()?.started);
-    let due = tasks.into_iter().filter_map(|it| Some((deadline(folder, it, started(it)?)?, it)));
+    let due = tasks.into_iter().filter_map(|it| Some((stored_deadline(folder, it)?, it)));
     for (deadline, task) in BTreeSet::from_iter(due) {
         std::thread::sleep(deadline.since(clock::now()));
         note_if_alive(folder, task);

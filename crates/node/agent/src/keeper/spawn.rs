@@ -29,7 +29,6 @@ use rustix::{
 use tailbound_isolation::{Isolation, Joiner};
 
 use super::{namespaces, protocol::Launch};
-use crate::brand::Brand;
 
 /// Where the child keeps its socket to the keeper: the first descriptor after stderr.
 const FAILURE_FD: RawFd = 3;
@@ -47,7 +46,7 @@ const MOVE_POLL: Duration = Duration::from_millis(50);
 /// No other thread may take a lock.
 pub unsafe fn fork(
     launch: &Launch,
-    (isolation, brand): (&Isolation, Option<Brand>),
+    isolation: &Isolation,
     work: &Path,
     output: &OwnedFd,
     is_written_down: impl FnOnce() -> bool,
@@ -71,7 +70,6 @@ pub unsafe fn fork(
             let _ = match unsafe { fork_task(launch, isolation, work) } {
                 Ok(Forked::Helper(pid, refusal)) => writeln!(report, "{pid} {refusal}"),
                 Ok(Forked::Task(joiner)) => {
-                    let _it_runs_without = brand.map(Brand::take_on);
                     let Err(error) = await_keeper(&report, is_written_down)
                         .and_then(|()| become_task(launch, &joiner, work));
                     write!(report, "{error:#}")

@@ -1,9 +1,10 @@
 //! Runs health checks.
 
 mod grpc;
+mod owner;
 mod tls;
 
-use std::{error::Error, io, net::SocketAddr, time::Duration};
+use std::{error::Error, io, net::SocketAddr};
 
 use http::{Uri, header};
 use http_body_util::{BodyExt, Full};
@@ -23,6 +24,7 @@ use tokio::{
     net::{TcpSocket, TcpStream},
 };
 
+pub use self::owner::Owner;
 use crate::ports::Answered;
 
 type Request = http::Request<Full<Bytes>>;
@@ -41,9 +43,7 @@ impl Prober {
 
     /// Call it before a launch. A program that answers then would pass the task's checks, and get its traffic.
     pub async fn ensure_unanswered(&self, port: Option<u16>) -> Result<(), Answered> {
-        let timeout = Duration::from_secs(1);
-        let check =
-            Check { probe: Probe::Tcp, port: None, interval: timeout, timeout, failures: 1 };
+        let check = tailbound_lifecycle::port_check();
         match port {
             Some(port) if self.ask(port, &check).await == Reply::Passed => Err(Answered(port)),
             _ => Ok(()),

@@ -66,16 +66,21 @@ impl Cgroups {
         }
     }
 
-    /// Without its alarms, as after an agent's restart, any task that has touched its limit counts.
-    pub(super) fn has_run_out(&self, task: TaskKey) -> bool {
-        let Some((dir, v2)) = self.dir(Controller::Memory, Node::Task(task)) else { return false };
+    /// Unknown if no alarm was set, and its page cache may be all that has touched its limit.
+    pub(super) fn has_run_out(&self, task: TaskKey) -> Option<bool> {
+        let (dir, v2) = self.dir(Controller::Memory, Node::Task(task))?;
         if v2 {
-            return read(dir.join("memory.events")).is_ok_and(|it| field(&it, "oom") > Some(0));
+            return Some(field(&read(dir.join("memory.events")).ok()?, "oom")? > 0);
         }
         match self.alarms.0.lock().get_mut(&task) {
             // The kernel sounds the upper one first.
-            Some([above, own]) => own.count() > above.count(),
-            None => read(dir.join("memory.failcnt")).is_ok_and(|count| count.trim() != "0"),
+            Some([above, own]) => Some(own.count() > above.count()),
+            None => {
+                // A limit on memory and swap together is met first, and has its own count.
+                let files = ["memory.failcnt", "memory.memsw.failcnt"];
+                let mut counts = files.iter().flat_map(|file| read(dir.join(file)));
+                counts.all(|count| count.trim() == "0").then_some(false)
+            }
         }
     }
 

@@ -196,7 +196,16 @@ impl Backend for Cgroups {
         gaps.into_iter().filter(|(missing, _)| *missing).map(|(_, name)| name.into()).collect()
     }
 
-    fn tasks(&self, node: Node) -> Vec<TaskKey> {
+    fn adopt(&self, task: TaskKey, _main: u32) -> Result<()> {
+        self.set_alarms(task);
+        // They have missed such a kill.
+        if self.oom_kills(task) > 0 {
+            self.alarms.forget(Node::Task(task));
+        }
+        Ok(())
+    }
+
+    fn try_tasks(&self, node: Node) -> Result<Vec<TaskKey>> {
         node.tasks(self.bases[&Controller::Members].above(node), &self.key)
     }
 
@@ -336,7 +345,7 @@ impl Backend for Cgroups {
         events.and_then(|file| field(&read(file).ok()?, "oom_kill")).unwrap_or(0)
     }
 
-    fn ran_out_of_own_memory(&self, task: TaskKey) -> bool {
+    fn ran_out_of_own_memory(&self, task: TaskKey) -> Option<bool> {
         self.has_run_out(task)
     }
 
