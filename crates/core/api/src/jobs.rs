@@ -293,6 +293,9 @@ bodies! {
         /// Present until the version is promoted, if it began as a canary.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub canary: Option<crate::CanaryStatus>,
+        /// What it has yet to show, if it has rolled out with too few requests to prove that it keeps its promise.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub unproved: Option<String>,
     }
 
     /// How a rollout stands.

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tailbound_model::{Millicores, Mono, Quantile, Resource, TaskId, WINDOW};
 use tailbound_sketch::Summary;
-use tailbound_wire::{Resident, Tail, Work};
+use tailbound_wire::{Resident, Tail, Totals, Work};
 
 use crate::{
     CLOSE_WAIT, Guaranteed, Pace, Piece, ServiceReading, Unused, Use, Waits, budget, evidence,
@@ -58,6 +58,9 @@ pub(crate) struct Service {
     recent: f64,
     recurring: Option<Recurring>,
     work: Option<Work>,
+    totals: Totals,
+    /// The requests that have come since the totals were last raised, whatever their window.
+    uncounted: Summary,
     served_windows: i64,
     /// The earliest window that has got spans since one last closed. After a restart, exporters send a backlog.
     oldest_news: Option<i64>,
@@ -86,6 +89,8 @@ impl Service {
             recent: 0.0,
             recurring: None,
             work: None,
+            totals: Totals::default(),
+            uncounted: Summary::default(),
             served_windows: 0,
             oldest_news: None,
             syncing_windows: 0,
@@ -137,6 +142,9 @@ impl Service {
             self.windows.add_spans(window, &piece.spans);
             self.oldest_news = Some(self.oldest_news.map_or(window, |it| it.min(window)));
             self.heard = Some(now);
+            if !self.is_warming(piece.at) {
+                self.uncounted.merge(&piece.spans);
+            }
         }
         let answers = reading.ended.iter().any(|piece| piece.spans.errors() < piece.spans.count());
         // It may have answered while the agent was paused.
@@ -170,11 +178,24 @@ impl Service {
         }
         let exporting = self.heard.is_some_and(|at| now.since(at) <= STRAGGLER_WAIT);
         self.work = self.windows.take_work(exporting || self.used.cpu >= BUSY);
+        self.raise_totals();
         let oldest = self.oldest_news.take().unwrap_or(self.windows.latest());
         let late_by = (self.windows.latest() - oldest + 1 - RECENT_WINDOWS).clamp(0, KEPT);
         for back in (0..=late_by).rev() {
             self.spikes.add(now - WINDOW * back as u32, self.spike(now, back));
         }
+    }
+
+    fn raise_totals(&mut self) {
+        let spans = std::mem::take(&mut self.uncounted);
+        let Some(strictest) = self.spec.targets.iter().map(|it| it.quantile).max() else { return };
+        let weighed = spans.tallies().iter().map(|it| {
+            let weight = (1.0 - strictest.share()) / (1.0 - it.target.quantile.share());
+            (it.missed as f64 * weight.min(1.0)) as u64
+        });
+        let missed = weighed.max().unwrap_or(0);
+        let second = Totals::of_second(spans.count(), spans.errors(), missed, strictest);
+        self.totals = self.totals.then(second);
     }
 
     /// The tail to remember of the few windows that end `back` before the latest.
@@ -306,6 +327,7 @@ impl Service {
             tail,
             doubt: None,
             waits_for_disk: self.waits_for(Resource::Disk),
+            totals: Some(self.totals),
         }
     }
 

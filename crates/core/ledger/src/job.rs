@@ -133,6 +133,9 @@ pub struct Release {
     /// Whether it is a batch version whose runs had failed when the next came. A rollback must name it.
     #[serde(default)]
     pub ran_badly: bool,
+    /// See [`Release::watch`].
+    #[serde(default)]
+    pub watch: Option<Arc<crate::Watch>>,
 }
 
 impl Release {

@@ -9,7 +9,7 @@ use tailbound_wire::{Phase, USEFUL_LIFE};
 
 use crate::{
     Conflict, Host, HostId, Intent, Job, Ledger, Outgoing, Reason, Release, Replacement, Rollout,
-    Stage, Stamp, Standing, Steady, Task, TaskRef,
+    Stage, Stamp, Standing, Steady, Task, TaskRef, Watch,
 };
 
 /// A longer time without a commit is an outage, and no mere election.
@@ -20,7 +20,7 @@ const LULL: Duration = Duration::from_secs(2);
 const CLOCK_NOISE: Duration = Duration::from_millis(100);
 /// The longest that a load balancer backs off after its polls have failed.
 const POLL_BACKOFF: Duration = Duration::from_secs(20);
-/// For this long after its rollout a new program can still fail.
+/// For this long after its rollout, a new program fails by short lives alone, whatever ends them.
 const WATCH: Duration = Duration::from_secs(60);
 /// A replica that is down for this long has had more than a blip.
 const BLIP: Duration = Duration::from_secs(30);
@@ -39,6 +39,8 @@ pub(crate) struct Progress {
     /// Until when they may back off after a shorter time without a leader.
     #[serde(default)]
     wary_until: Steady,
+    #[serde(default)]
+    pub(crate) scores: OrdMap<JobId, std::sync::Arc<crate::Scores>>,
 }
 
 /// The past of one replica of a service.
@@ -91,7 +93,7 @@ pub struct Habits {
     pub listened: bool,
     /// Whether one did not listen while another did. Each new one may then start as a standby.
     pub had_standby: bool,
-    /// Whether one had just exited with a failure, after a spell of work.
+    /// Whether one had just crashed. Only release 0.5 sets it; see [`Watch::old_lives`].
     pub crashed: bool,
 }
 
@@ -166,8 +168,12 @@ impl Ledger {
             return;
         }
         let is_new = job.stable().is_some_and(|it| it.spec.template != job.spec().template);
-        let prolonged = (is_same && is_new && self.is_watched(job)).then_some(self.stamp.steady);
-        self.course_mut(job.id).prolonged = prolonged;
+        // Another deploy came in that program's first minute, and is being undone.
+        let Watch { counts_crashes, since, .. } = next.watch();
+        let resumes =
+            !is_same && counts_crashes && since.is_some_and(|it| job.declared.since(it) < WATCH);
+        let begins = resumes || is_same && is_new && self.is_watched(job);
+        self.course_mut(job.id).prolonged = begins.then_some(self.stamp.steady);
     }
 
     /// Another program follows the job's good one. If that is too young to have shown whether it crashes,
@@ -257,7 +263,7 @@ impl Ledger {
             || job.rollout == Rollout::Complete
             || is_blamed
             || self.fails_its_watch(job, |task| self.cannot_stay_up(task));
-        let was_prolonged = self.is_prolonged(job);
+        let was_prolonged = self.is_prolonged(job) || is_blamed && self.cluster_version() >= 3;
         self.course_mut(id).prolonged.take_if(|_| is_at_fault);
         was_prolonged && is_at_fault
     }
@@ -372,6 +378,7 @@ impl Ledger {
     /// Drops what is remembered of a job that no longer is a service.
     pub(crate) fn end_course(&mut self, job: JobId) {
         self.progress.courses.remove(&job);
+        self.progress.scores.remove(&job);
         self.set_way(job, None);
         self.end_replacements(job);
     }

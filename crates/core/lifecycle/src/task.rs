@@ -501,7 +501,7 @@ impl Task {
             self.stage = Stage::Ended;
         } else {
             if process.as_ref().is_some_and(|process| now.since(process.started) >= STABLE_RUN) {
-                (self.crashes, self.late_crashes) = (0, 0);
+                self.crashes = 0;
             }
             self.late_crashes = match exit {
                 Exit::Code(0 | TIMED_OUT) if cause.is_none() => 0,

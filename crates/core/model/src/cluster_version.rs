@@ -34,6 +34,10 @@ pub const ADDED: &[Added] = &[
     (2, "Host", "written_off"),
     (2, "Declaration", "unroutable"),
     (2, "Release", "ran_badly"),
+    (3, "Release", "watch"),
+    (3, "Progress", "scores"),
+    (3, "RolloutChange", "Score"),
+    (3, "RolloutChange", "Condemn"),
 ];
 
 /// The version of this program.

@@ -27,6 +27,7 @@ mod prepared;
 mod reconcile;
 mod silence;
 mod tenure;
+mod trial;
 
 pub use admit::Request;
 pub use assess::{Assessment, NO_REQUESTS};

@@ -96,7 +96,7 @@ pub struct Supervised {
     pub most_best_effort: Option<u32>,
     /// The best-effort jobs, each with a revision, whose tasks it would only end again, until its disk has more room.
     pub too_large: BTreeSet<(JobId, u32)>,
-    /// The replicas whose latest useful lives ended in a failure, and how many in a row did.
+    /// The replicas whose useful lives have ended in a failure, and how many have since one ended well.
     #[serde(default)]
     pub crashes: BTreeMap<TaskId, u8>,
 }
@@ -206,6 +206,9 @@ pub struct Resident {
     pub doubt: Option<Doubt>,
     /// Whether most of its requests go to the disk.
     pub waits_for_disk: bool,
+    /// Its requests after its warm-up, since this agent began to watch it. Agents before 0.6 give none.
+    #[serde(default)]
+    pub totals: Option<crate::Totals>,
 }
 
 /// What a task did in one window, and what that took.

@@ -17,6 +17,7 @@ mod report;
 mod routes;
 pub mod shared_tasks;
 mod timing;
+mod totals;
 mod user;
 mod volume;
 
@@ -37,5 +38,6 @@ pub use report::{
 };
 pub use routes::RouteTable;
 pub use timing::{Calls, Caveat, Doubt, Remark};
+pub use totals::Totals;
 pub use user::UserNumber;
 pub use volume::{Checksum, Checksums, Holdings, ReadOrder, Removal, Source, VolumeId, VolumeUse};

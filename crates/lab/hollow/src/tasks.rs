@@ -290,6 +290,7 @@ impl Tasks {
                 tail: Tail::Measured { recent: TAIL, worst: TAIL },
                 doubt: None,
                 waits_for_disk: false,
+                totals: None,
             });
             sketches.push(JobWindow::of_spans(task.job, second, sketch));
         }

@@ -198,6 +198,7 @@ impl Tailbound {
                 tail: Tail::Measured { recent: service.tail, worst: service.tail },
                 doubt: None,
                 waits_for_disk: service.syncs,
+                totals: None,
             });
         }
         digest.other_cpu = Millicores::from_cores(host.foreign_cores());

@@ -157,6 +157,9 @@ fn print_job(job: &Job, tasks_shown: usize) {
             .flat_map(comparison)
             .for_each(|(label, text)| fact(label, text.into()));
     }
+    if let Some(lack) = job.rollout.as_ref().and_then(|it| it.unproved.as_ref()) {
+        fact("Rollout", Text::styled(WARN, "unproved").then(format!(": {lack}")));
+    }
     super::runs::print(job, tasks_shown == usize::MAX);
     if !job.tasks.is_empty() {
         say("");

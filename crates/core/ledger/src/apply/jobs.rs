@@ -9,7 +9,7 @@ use tailbound_model::{JobId, Millicores, Shape, Template};
 
 use crate::{
     Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Host, Intent, Job,
-    Ledger, Lengths, Refusal, Release, Rollout, Standing, Task, VersionNote, events::bounded,
+    Ledger, Lengths, Proof, Refusal, Release, Rollout, Standing, Task, VersionNote, Watch, events::bounded,
     history::Chains, outcome::Rejection, pipeline::Occasion, queue::Queue,
 };
 
@@ -68,6 +68,7 @@ fn release_of(before: Option<&Job>, declaration: &Declaration) -> Release {
         untested: spec.load_test.is_some() && spec.template.promise.is_some() && !is_tested,
         ceiling: target.or(current).and_then(|it| it.ceiling),
         ran_badly: false,
+        watch: None,
         scaled: *cause == Cause::Scale
             || *cause != Cause::Submit && current.is_some_and(|it| it.scaled),
     }
@@ -150,7 +151,8 @@ impl Ledger {
         let cut = going.and_then(Job::run_to_repeat);
         let schedule = going.map(|job| (job.schedule().map(String::from), job.scheduled));
 
-        let release = release_of(before, declaration);
+        let mut release = release_of(before, declaration);
+        release.watch = self.watch_for(before, &release, *cause);
         let restored = before.filter(|_| *cause == Cause::Rollback);
         let restores = restored.and_then(|job| job.good_version_of(spec)).map(|it| it.version);
         let id = match before {
@@ -375,6 +377,7 @@ impl Ledger {
         });
         cause != Cause::Rollback
             && job.canary.is_none()
+            && job.current.watch().proof != Proof::Worse
             && (job.rollout == Rollout::Complete
                 || is_up && displaces_nothing
                 || only_has_fewer && self.cluster_version() >= 2
@@ -430,6 +433,7 @@ impl Ledger {
                 job.drop_program(&job.current.spec.clone());
                 if cluster_version >= 2 {
                     job.drop_template();
+                    job.end_earlier_trials();
                 }
             }
             job.rollout = Rollout::Failed;
@@ -449,11 +453,32 @@ impl Ledger {
         if failure.is_none() {
             self.job_mut(id).failed_version.take_if(|failed| failed.version == version);
             let now = self.stamp.steady;
+            if let Some(watch) = &mut self.job_mut(id).current.watch {
+                Arc::make_mut(watch).since.get_or_insert(now);
+            }
             let course = self.course_mut(id);
             (course.bar, course.completed) = (None, Some(now));
             self.release_kept_room(id);
             self.set_way(id, None);
         }
+        Ok(())
+    }
+
+    pub(crate) fn condemn(&mut self, id: JobId, version: u32, reason: &str) -> Result<(), Conflict> {
+        if self.active_job(id)?.current.version != version {
+            return Err(Conflict::Job);
+        }
+        let job = self.job_mut(id);
+        let bytes_before = job.spec_bytes();
+        job.drop_template();
+        job.current.watch = Some(Arc::new(Watch { proof: Proof::Worse, ..Watch::default() }));
+        job.failed_version =
+            Some(Box::new(FailedVersion { version, reason: bounded(reason).into() }));
+        job.edit_note(|note| note.failure = Some(bounded(reason).into()));
+        let event = Event::new(EventKind::RolloutFailed).job(job.name());
+        self.record(event.because(&*format!("version {version}: {reason}")));
+        self.recount_spec_bytes(id, bytes_before);
+        self.recount_claim(id);
         Ok(())
     }
 

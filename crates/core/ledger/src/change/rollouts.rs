@@ -1,10 +1,12 @@
 //! The steps by which replicas are replaced.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
 
 use super::Named;
-use crate::{Ledger, Outgoing, Reason, Step, TaskRef, outcome::Rejection};
+use crate::{Ledger, Outgoing, Reason, Scores, Step, TaskRef, Watch, outcome::Rejection};
 
 /// One such change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,8 +34,12 @@ pub enum RolloutChange {
     Lend { job: JobId, version: u32, lent: bool },
     /// Records what has been seen of the program that the job's rollout replaces.
     NoteHabits { job: JobId, habits: crate::Habits },
-    /// Fails `version`, and with it the deploy whose watch it has prolonged.
+    /// Fails `version`, and with it every version of its program.
     FailWatch { job: JobId, version: u32, failure: String },
+    /// Records the counts of the job's comparison or ends it, and what is new in its program's trial.
+    Score { job: JobId, version: u32, scores: Option<Arc<Scores>>, watch: Option<Arc<Watch>> },
+    /// Marks `version` as failed, and leaves it running.
+    Condemn { job: JobId, version: u32, failure: String },
 }
 
 impl RolloutChange {
@@ -41,6 +47,8 @@ impl RolloutChange {
         match self {
             Self::Settle { job, .. }
             | Self::FailWatch { job, .. }
+            | Self::Score { job, .. }
+            | Self::Condemn { job, .. }
             | Self::Publish { job, .. }
             | Self::SetBar { job, .. }
             | Self::Compare { job, .. }
@@ -62,6 +70,10 @@ impl RolloutChange {
             Self::FailWatch { job, version, failure } => {
                 ledger.settle(*job, *version, Some(failure), true)?;
             }
+            Self::Score { job, version, scores, watch } => {
+                ledger.note_scores((*job, *version), scores.as_ref(), watch.as_ref())?;
+            }
+            Self::Condemn { job, version, failure } => ledger.condemn(*job, *version, failure)?,
             Self::Compare { job, version, evidence } => {
                 ledger.note_evidence(*job, *version, evidence)?
             }

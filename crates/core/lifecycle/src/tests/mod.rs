@@ -650,7 +650,7 @@ fn only_a_programs_own_failures_after_a_spell_of_work_count_as_crashes() {
         (12, Exit::Code(1), Some(&1)),
         (12, Exit::Signal(9), Some(&1)),
         (12, Exit::Signal(11), Some(&2)),
-        (70, Exit::Code(1), Some(&1)),
+        (70, Exit::Code(1), Some(&3)),
         (12, Exit::Code(0), None),
         (12, Exit::Code(124), None),
     ];

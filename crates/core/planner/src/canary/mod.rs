@@ -2,34 +2,37 @@
 //!
 //! Only seconds in which both versions served requests are evidence, so silence promotes nothing.
 
-mod compare;
 mod places;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use compare::{Case, case, describe, is_far_slower, requests_needed};
 pub(crate) use places::places_kept;
 use tailbound_ledger::{
     CanaryEvidence, Change, Comparison, Intent, Job, JobChange, Refusal, Release, Rollout, Served,
     Task, Transaction,
 };
 use tailbound_model::{JobSpec, Quantile, counted, grouped};
-use tailbound_wire::Doubt;
+use tailbound_wire::{Doubt, Totals};
 
 use crate::{
     Planner, Survey,
     measured::Replica,
     placement::{Urgency, staff_version},
+    trial::{
+        HEDGED_TAIL, MORE_BATCH_CORES,
+        compare::{Case, judge, requests_needed},
+        quantile_of,
+    },
 };
 
 /// The recent comparison begins again after this many seconds.
 const RECENT_SECONDS: u32 = 60;
 /// With no second to compare for this long, a canary is said to lack traffic.
 const QUIET: Duration = Duration::from_secs(10);
-/// Hosts let best-effort work lengthen a tail, so this many more cores of it excuse a longer one.
-const MORE_BATCH_CORES: f64 = 0.1;
-/// Hedges go out at this share of the target, so a shorter tail does not explain why they win.
-const HEDGED_TAIL: f64 = 0.5;
+/// A tail is far longer at this multiple of the other, if the gap is also this share of the target.
+const FAR_LONGER: (f64, f64) = (2.0, 0.25);
+/// A host pools the tail over several seconds, so one stall can lengthen it for up to half of these.
+const SLOWER_SECONDS: u32 = 20;
 
 /// How a version's canaries stand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,9 +64,41 @@ struct Sides<'a> {
     old: Vec<Replica<'a>>,
 }
 
-/// The highest quantile that the job is promised.
-fn quantile_of(job: &Job) -> Option<Quantile> {
-    job.spec().template.promise.as_ref()?.targets.iter().map(|it| it.quantile).max()
+fn is_far_slower(new: &Served, old: &Served) -> bool {
+    let tails = new.tail().zip(old.tail());
+    tails.is_some_and(|(new, old)| new > old * FAR_LONGER.0 && new > old + FAR_LONGER.1)
+}
+
+/// The case of any new replicas. A hold is long enough to show a longer tail too.
+fn case(seen: &Comparison, quantile: Quantile) -> Case {
+    let [new, old] = [seen.new, seen.old].map(|Served { requests, failed, missed, .. }| Totals {
+        requests,
+        failed,
+        missed,
+        bad_seconds: seen.worse_seconds,
+        ..Totals::default()
+    });
+    let by_tails = match seen.slower_seconds {
+        slower @ SLOWER_SECONDS.. if 5 * slower > 4 * seen.seconds => Case::Worse,
+        slower if 2 * slower > seen.seconds => Case::Suspected,
+        _ => Case::Open,
+    };
+    judge(&new, &old, quantile).max(by_tails)
+}
+
+/// The figures of both versions, as a clause.
+fn describe(seen: &Comparison, old_version: u32) -> String {
+    let [new, old] = [seen.new, seen.old].map(|it| {
+        let percent = |count: u64| 100.0 * count as f64 / it.requests.max(1) as f64;
+        format!(
+            "{:.2}% of {} requests failed, {:.2}% were late and the tail was at {:.0}% of its target",
+            percent(it.failed),
+            grouped(it.requests),
+            percent(it.missed - it.failed),
+            100.0 * it.tail().unwrap_or(0.0)
+        )
+    });
+    format!("in {} s, {new}; in version {old_version}, {old}", grouped(seen.seconds.into()))
 }
 
 /// How many times tighter the canaries' targets are than the old replicas', at least 1. Each tail is a
@@ -193,7 +228,7 @@ impl<'a> Survey<'a> {
             (case(total, quantile), total),
             |it| it.0,
         );
-        if case == Case::Shown {
+        if case == Case::Worse {
             return (
                 CanaryState::Worse,
                 format!("the canary did worse: {}", describe(seen, old_version)),
@@ -221,7 +256,7 @@ impl<'a> Survey<'a> {
         }
         let hold = job.spec().canary.and_then(|it| it.hold).map_or(1, |hold| hold.as_secs());
         let needed = requests_needed(quantile);
-        if case == Case::Suspected {
+        if case >= Case::Suspected {
             measuring(
                 "is behind so far, which may be chance or warm-up; more requests will tell".into(),
             )

@@ -58,7 +58,7 @@ pub(super) fn has_recovered(survey: &Survey, host: &Host, sickness: &Sickness) -
                     && usage.breach.has_held
                     && resident.requests > 0
                     && resident.budget.good_for >= PROOF_WINDOWS
-                    && !usage.lapses.are_outstanding()
+                    && usage.totals.clean_seconds > 0
             })
         }),
     }

@@ -96,7 +96,6 @@ impl Fleet {
             let known = before.and_then(|view| view.resident(resident.task));
             let mut usage = known.map_or_else(Usage::default, |(_, usage)| *usage).after(resident);
             usage.workers = digest.workers.iter().find(|it| it.0 == resident.task).map(|it| it.1);
-            usage.lapses.add(resident, !digest.unverified.contains(&resident.task));
             usage
         });
         let used = digest.residents.iter().map(|it| (it.task, it.cpu));

@@ -4,7 +4,6 @@ mod breach;
 mod by_host;
 mod calls;
 mod fleet;
-mod lapses;
 mod survey;
 mod usage;
 mod witnesses;

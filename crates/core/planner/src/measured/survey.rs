@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tailbound_ledger::{Host, Job, Ledger, Steady, Task};
 use tailbound_model::{Class, JobId, MAX_MEASUREMENT_AGE, Millicores, Mono, Version};
-use tailbound_wire::{BudgetState, Digest, Doubt, Resident, Tail};
+use tailbound_wire::{BudgetState, Digest, Doubt, Resident, Tail, Totals};
 
-use super::{Fleet, HostView, breach::RECOVERED_WINDOWS, lapses::Lapses, usage::Usage};
+use super::{Fleet, HostView, breach::RECOVERED_WINDOWS, usage::Usage};
 
 /// The age that a punctual host's measurements reach just before its next digest.
 const USUAL_AGE: Duration = Duration::from_millis(1700);
@@ -77,8 +77,9 @@ impl Replica<'_> {
         self.budget() == BudgetState::Breached
     }
 
-    pub(crate) fn lapses(&self) -> Lapses {
-        self.measured.map(|(_, usage)| usage.lapses).unwrap_or_default()
+    /// Its requests since its warm-up, as far as its host's agent has seen them.
+    pub(crate) fn totals(&self) -> Totals {
+        self.measured.map(|(_, usage)| usage.totals).unwrap_or_default()
     }
 
     /// Whether it uses enough CPU to be limited by its own threads.

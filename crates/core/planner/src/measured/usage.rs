@@ -1,8 +1,9 @@
 //! Running means of one task's windows, at the level of traffic that it has now.
 
-use tailbound_wire::{Resident, Tail, Work};
+use tailbound_model::Quantile;
+use tailbound_wire::{Resident, Tail, Totals, Work};
 
-use super::{breach::Breach, lapses::Lapses};
+use super::breach::Breach;
 
 /// Means follow enough windows to hold this many requests, within the next two bounds.
 const MEMORY_REQUESTS: f32 = 3000.0;
@@ -56,8 +57,7 @@ pub(crate) struct Usage {
     /// Its worker processes, if each does its work on one thread.
     pub(crate) workers: Option<u16>,
     pub(crate) breach: Breach,
-    /// These include its warm-up.
-    pub(crate) lapses: Lapses,
+    pub(crate) totals: Totals,
     pub(crate) spikes: crate::placement::Spikes,
     /// The latest window's work, and the rate over the last two or three.
     last: Option<Work>,
@@ -71,6 +71,11 @@ pub(crate) struct Usage {
 
 impl Usage {
     pub(crate) fn after(mut self, window: &Resident) -> Self {
+        // An older agent gives no totals, and only some of its windows.
+        let work = window.work.filter(|_| !window.warming).unwrap_or_default();
+        let [requests, failed, missed] = [work.requests, work.failed, work.missed].map(u64::from);
+        let summed = || self.totals.then(Totals::of_second(requests, failed, missed, Quantile::P99));
+        self.totals = window.totals.unwrap_or_else(summed);
         if window.warming || window.tail == Tail::Unmeasured {
             return self;
         }

@@ -69,7 +69,9 @@ pub(super) fn present<'a>(survey: &Survey<'a>, job: &'a Job, progress: &str) -> 
                 return Fate::Going("its surplus replicas hold quota until they have ended".into());
             }
             None => {
-                return Fate::Done(format!("{name} version {version} is rolled out: {progress}"));
+                let doubt = survey.unproved(job).map(|it| format!("; it is unproved: {it}"));
+                let doubt = doubt.unwrap_or_default();
+                return Fate::Done(format!("{name} version {version} is rolled out: {progress}{doubt}"));
             }
         }
     }

@@ -7,6 +7,7 @@ use tailbound_wire::USEFUL_LIFE;
 
 use super::{
     roster::Roster,
+    trial::MAX_CRASHES,
     verdict::{is_heard, is_up_to_date},
 };
 use crate::{Fate, Survey, measured::Replica};
@@ -22,6 +23,14 @@ impl<'a> Survey<'a> {
         let held = BTreeSet::from_iter(lasted.map(|it| it.task.index));
         let is_open = |index| index < job.current.replicas && !held.contains(&index);
         let young = Vec::from_iter(replicas.iter().filter(|it| is_open(it.task.index)));
+        // Lives that end in a hang are long, and none of them counts as having lasted.
+        let hangs = |it: &Replica| job.stable().is_none() && !roster.has_lasted(self, it) && job.spec().template.live.is_some() && self.lives_of(it).crashes >= MAX_CRASHES;
+        if let Some(Replica { task, host, .. }) = young.iter().find(|it| hangs(it)) {
+            return Some(Fate::Failed(format!(
+                "{0} does not stay up: task {1} on {2} keeps failing its `live` check; see `tailbound logs {0}`",
+                job.name(), task.id, host.name()
+            )));
+        }
         let mut dying = young.iter().filter(|it| roster.cannot_stay_up(self, it));
         // The planner may yet fail the version. A client that was told first could submit the next in
         // between, and this one would then be kept as good.

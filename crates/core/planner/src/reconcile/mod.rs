@@ -24,6 +24,7 @@ mod separate;
 mod shortage;
 mod sizing;
 mod slow_host;
+mod trial;
 mod turns;
 mod unverified;
 mod verdict;
@@ -117,9 +118,9 @@ impl Planner {
         } else {
             let habits = self.habits.observe(&survey, job);
             let old_listened = habits.is_some_and(|it| it.listened && !it.had_standby);
-            let old_excuse = self.habits.excuse(job);
-            let roster = Roster { old_listened, old_excuse, ..Roster::new(&survey, job) };
+            let roster = Roster { old_listened, ..Roster::new(&survey, job) };
             self.tend(&survey, &mut transaction, &roster);
+            trial::record(&survey, &mut transaction, &roster);
             canary::record_evidence(&survey, &mut transaction, job);
             roster.record_bouts(&survey, &mut transaction);
             habits::record(&mut transaction, job, habits);

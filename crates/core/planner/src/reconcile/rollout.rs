@@ -31,21 +31,11 @@ impl Planner {
                 failure,
             })
         };
-        if let Some(failure) = watch_failure(survey, roster) {
-            let change = match survey.ledger.cluster_version() {
-                1 => settle(Some(failure)),
-                _ => {
-                    let (job, version) = (job.id, job.current.version);
-                    Change::Rollout(RolloutChange::FailWatch { job, version, failure })
-                }
-            };
+        if let Some(change) = roster.end_of_trial(survey) {
             return step(transaction, change);
         }
         let failure = match job.rollout {
-            Rollout::Complete => late_failure(survey, roster).or_else(|| {
-                self.retry_replacement(survey, transaction, roster);
-                None
-            }),
+            Rollout::Complete => return self.retry_replacement(survey, transaction, roster),
             _ if roster.is_rolled_out(survey) => return step(transaction, settle(None)),
             Rollout::Rolling | Rollout::RollingBack => {
                 let worse = survey.canary_verdict(job).filter(|it| it.state == CanaryState::Worse);
@@ -215,27 +205,6 @@ fn has_a_way_back(survey: &Survey, job: &Job) -> bool {
 
 pub(super) fn is_to_be_undone(survey: &Survey, job: &Job) -> bool {
     job.rollout == Rollout::Failed && has_a_way_back(survey, job)
-}
-
-/// The evidence that most replicas of a new program keep exiting, though it has just rolled out.
-fn late_failure(survey: &Survey, roster: &Roster) -> Option<String> {
-    let job = roster.job;
-    if !survey.ledger.is_watched(job) {
-        return None;
-    }
-    let exiting = roster.filled().filter(|it| roster.cannot_stay_up(survey, it)).count();
-    let evidence = roster.filled().find_map(|it| roster.crash_loop(survey, it));
-    evidence.filter(|_| 2 * exiting > roster.holders.len())
-}
-
-/// The same, while a `scale` or the like that followed the rollout has failed or is unfinished.
-fn watch_failure(survey: &Survey, roster: &Roster) -> Option<String> {
-    let (job, ledger) = (roster.job, survey.ledger);
-    let fails = job.rollout != Rollout::Complete
-        && ledger.fails_its_watch(job, |task| {
-            ledger.cannot_stay_up(task) || roster.has_begun_to_crash(survey, task)
-        });
-    fails.then(|| roster.filled().find_map(|it| roster.crash_loop(survey, it)))?
 }
 
 /// The evidence that a best-effort version finds no host for a replica that the last one had.

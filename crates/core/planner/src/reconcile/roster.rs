@@ -6,7 +6,7 @@ use tailbound_ledger::{Bar, Job, Reason, Rollout, StandIns, Standing};
 use tailbound_model::Class;
 use tailbound_wire::Phase;
 
-use crate::{Survey, measured::Replica};
+use crate::{Survey, measured::Replica, trial::Evidence};
 
 /// A host that declines a replica for this long is given up on.
 const DECLINE_PATIENCE: Duration = Duration::from_secs(5);
@@ -25,8 +25,8 @@ pub(super) struct Roster<'a> {
     pub(super) has_traffic: bool,
     /// Whether the version that is being replaced is known to have opened its port.
     pub(super) old_listened: bool,
-    /// The share of misses that its replicas excused in a successor, if this leader saw any.
-    pub(super) old_excuse: Option<f32>,
+    /// What the new replicas' requests have shown.
+    pub(super) evidence: Evidence,
 }
 
 /// Says why `replica` does not fill its place.
@@ -109,19 +109,16 @@ impl<'a> Roster<'a> {
         let serving = surplus.iter().map(|(it, _)| it).chain(held).filter(|it| it.tail().is_some());
         // In a long hold, a canary may be the first to breach for a cause that all replicas share.
         let is_bad = |it: &Replica| {
-            it.is_breaching() || it.lapses().persist() || job.canary.is_some() && it.is_suffering()
+            it.is_breaching() || it.totals().failing_seconds > 1 || job.canary.is_some() && it.is_suffering()
         };
         let (count, bad) = serving.fold((0, 0), |(n, bad), r| (n + 1, bad + u32::from(is_bad(r))));
         let bar = (count > 0).then_some(if 2 * bad > count { Bar::Breached } else { Bar::Held });
-        Self {
-            job,
-            holders,
-            surplus,
-            bar: bar.or(survey.ledger.course(job).bar),
-            has_traffic: count > 0,
-            old_listened: false,
-            old_excuse: None,
-        }
+        let bar = bar.or(survey.ledger.course(job).bar);
+        let is_new = |it: &&Replica| it.task.revision == job.current.revision;
+        let (new, mut old): (Vec<_>, Vec<_>) = holders.iter().flatten().partition(is_new);
+        old.extend(surplus.iter().filter(|(it, why)| !why.is_unheard() && !job.is_canary(it.task)).map(|(it, _)| it));
+        let evidence = Evidence::gather(survey, job, [&new, &old], bar);
+        Self { job, holders, surplus, bar, has_traffic: count > 0, old_listened: false, evidence }
     }
 
     pub(super) fn filled(&self) -> impl Iterator<Item = &Replica<'a>> {

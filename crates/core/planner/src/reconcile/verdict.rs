@@ -9,7 +9,12 @@ use tailbound_model::{Class, PromiseState};
 use tailbound_wire::{Doubt, Phase, Tail, USEFUL_LIFE};
 
 use super::{roster::Roster, step};
-use crate::{Survey, assess, health::most, measured::Replica};
+use crate::{
+    Survey, assess,
+    health::most,
+    measured::Replica,
+    trial::{self, compare::{COLD_REQUESTS, Case}},
+};
 
 /// How long a new replica stays ready before it is trusted, which catches a crash at start-up.
 pub(super) const SETTLE: Duration = Duration::from_secs(2);
@@ -71,15 +76,28 @@ pub(super) fn stays_down(survey: &Survey, replica: &Replica) -> bool {
     survey.ledger.stays_down(replica.task)
 }
 
-/// How its requests have gone. Its latest windows do not say, if they had none.
-fn describe(replica: &Replica) -> String {
-    match replica.lapses().describe().filter(|_| !replica.is_breaching()) {
-        Some(lapse) => format!("task {} on {} {lapse}", replica.task.id, replica.host.name()),
-        None => assess::describe(replica),
-    }
-}
-
 impl Roster<'_> {
+    /// How its requests have gone. Its latest windows do not say, if they had none.
+    fn describe(&self, replica: &Replica) -> String {
+        let sides = self.evidence.sides(replica).filter(|(new, _)| new.missed > 0);
+        match sides.filter(|_| !replica.is_breaching()) {
+            Some((new, old)) => {
+                let figures = trial::describe(&new, &old);
+                format!("at task {} on {}, {figures}", replica.task.id, replica.host.name())
+            }
+            None => assess::describe(replica),
+        }
+    }
+
+    /// What its requests say against it, if it is to take another's place.
+    fn case(&self, survey: &Survey, replica: &Replica) -> Case {
+        let mut replaced = survey.ledger.replacements(self.job);
+        let succeeds = self.has_to_match_the_old()
+            || self.predecessor(replica).is_some()
+            || replaced.any(|(old, _)| old.index == replica.task.index);
+        if succeeds { self.evidence.of(replica) } else { Case::Open }
+    }
+
     /// How long `replica` must have been ready.
     fn settling_time(&self, survey: &Survey, replica: &Replica) -> Duration {
         let on_trial = self.job.rollout != Rollout::Complete && is_new_program(self.job);
@@ -118,15 +136,15 @@ impl Roster<'_> {
     pub(super) fn is_proven(&self, survey: &Survey, replica: &Replica) -> bool {
         self.stays_ready(survey, replica)
             && (survey.ledger.track(replica.task).proven
-                || (self.shows_good_windows(survey, replica)
-                    || self.is_good_enough(survey, replica))
+                || self.may_take_over(survey, replica)
                     && !self.serves_nobody(survey, replica)
                     && !self.lacks_a_success(survey, replica))
     }
 
     /// Whether it is known to be of no use so far. That holds a version up even with no old replica to match.
     fn serves_nobody(&self, survey: &Survey, replica: &Replica) -> bool {
-        let has_only_failed = (replica.lapses().are_total()
+        let own = self.evidence.sides(replica).map_or(replica.totals(), |(own, _)| own);
+        let has_only_failed = (own.failed > 0 && own.failed == own.requests
             || self.alone_fails_callers(survey, replica).is_some())
             && must_prove_itself(self.job)
             && self.bar != Some(Bar::Breached)
@@ -143,12 +161,42 @@ impl Roster<'_> {
         (replica.task.class == Class::Guaranteed && !is_shared).then_some(evidence)
     }
 
-    fn shows_good_windows(&self, survey: &Survey, replica: &Replica) -> bool {
-        // A version that is being undone, or is already in breach, sets no bar.
-        let lenient = self.bar == Some(Bar::Breached) || self.job.rollout == Rollout::RollingBack;
-        if replica.task.class != Class::Guaranteed || lenient {
+    /// Whether its requests let it take its place. That is no proof of its program, whose trial goes on.
+    fn may_take_over(&self, survey: &Survey, replica: &Replica) -> bool {
+        if replica.task.class != Class::Guaranteed || self.job.rollout == Rollout::RollingBack {
             return true;
         }
+        let case = self.case(survey, replica);
+        // A version that is already in breach sets no bar but its own figures.
+        let is_steady = self.bar == Some(Bar::Breached) || self.is_steady(survey, replica);
+        if is_steady && case < Case::Suspected {
+            return true;
+        }
+        // A service can keep its promise and never have a run of good windows, or enough requests to
+        // clear a suspicion. At the deadline, only evidence still holds it up.
+        if !is_heard(survey, replica) || survey.since(replica.task.since) <= deadline(self.job) {
+            return false;
+        }
+        let is_held = self.has_to_match_the_old() && self.is_new(replica);
+        if !is_held && self.predecessor(replica).is_none() {
+            return true;
+        }
+        let own = self.evidence.sides(replica).map(|(own, _)| own).unwrap_or_default();
+        // The program of a drain or a move is known, so late answers in a few seconds are a cold start.
+        let was_cold = !(is_held && is_new_program(self.job))
+            && own.failed < own.requests
+            && own.bad_seconds <= PROOF_WINDOWS;
+        let is_unseen = is_held && is_new_program(self.job) && !is_steady && own.missed == 0
+            && self.predecessor(replica) == Some(Reason::Outdated);
+        (case < Case::Likely || was_cold)
+            && (self.bar == Some(Bar::Breached) || !replica.is_breaching())
+            && !is_unseen
+            && survey.callers_blame(self.job, replica.task).filter(|_| is_held).is_none()
+            && !self.hides_its_traffic(survey, replica)
+    }
+
+    /// Whether it is warm, has had time to attract traffic, and its latest windows were good.
+    fn is_steady(&self, survey: &Survey, replica: &Replica) -> bool {
         if survey.callers_blame(self.job, replica.task).is_some() {
             return false;
         }
@@ -167,8 +215,6 @@ impl Roster<'_> {
             !resident.warming
                 && shown
                 && u32::from(resident.budget.good_for) >= PROOF_WINDOWS
-                && !self.owes_good_windows(survey, replica)
-                && !self.may_be_lucky(survey, replica)
         })
     }
 
@@ -184,62 +230,6 @@ impl Roster<'_> {
             && self.bar == Some(Bar::Held)
             && self.is_held_to_the_promise()
             && !self.job.spec().allow_unverified
-    }
-
-    /// Whether only good windows with requests can prove it, since it has had bad ones. A single mild
-    /// lapse is let off at the deadline, or a service that fell idle after a cold start would fail.
-    fn owes_good_windows(&self, survey: &Survey, replica: &Replica) -> bool {
-        let (lapses, age) = (replica.lapses(), survey.since(replica.task.since));
-        lapses.are_outstanding()
-            && (lapses.recur() || lapses.are_grave() || age <= deadline(self.job))
-    }
-
-    /// A service can keep its promise and never have a run of good windows. Once the deadline has
-    /// passed that will do, except for a new program while the old one is still there.
-    fn is_good_enough(&self, survey: &Survey, replica: &Replica) -> bool {
-        if !is_heard(survey, replica) || survey.since(replica.task.since) <= deadline(self.job) {
-            return false;
-        }
-        match self.predecessor(replica) {
-            Some(Reason::Outdated) if is_new_program(self.job) => false,
-            None if !self.has_to_match_the_old() || !self.is_new(replica) => true,
-            _ => {
-                let lapses = replica.lapses();
-                let has_lapsed = match self.has_to_match_the_old() && is_new_program(self.job) {
-                    true => lapses.are_grave(),
-                    // The program is known to be good, so a few late answers are a cold start.
-                    false => lapses.are_total() || lapses.are_a_breach(),
-                };
-                !replica.is_breaching()
-                    && !has_lapsed
-                    && !self.alone_keeps_missing(replica)
-                    && !self.hides_its_traffic(survey, replica)
-            }
-        }
-    }
-
-    /// Whether it misses more than the promise allows, and the one that it replaces does not. Its host
-    /// finds no breach if requests are few.
-    fn alone_keeps_missing(&self, replica: &Replica) -> bool {
-        let promise = self.job.spec().template.promise.as_ref();
-        promise.is_some_and(|it| replica.lapses().exceed(it))
-            && self.does_worse(replica).unwrap_or(true)
-    }
-
-    /// Whether its good windows may be chance, given what it missed before them. If requests are few,
-    /// even a replica that fails most of them soon has a good run.
-    fn may_be_lucky(&self, survey: &Survey, replica: &Replica) -> bool {
-        let has_time = survey.since(replica.task.since) <= deadline(self.job);
-        (has_time && replica.lapses().are_fresh() || self.alone_keeps_missing(replica))
-            && self.does_worse(replica) == Some(true)
-    }
-
-    /// Whether the misses of the replica that it replaces are no excuse for its own, if those are known.
-    fn does_worse(&self, replica: &Replica) -> Option<bool> {
-        let promise = self.job.spec().template.promise.as_ref()?;
-        let old = self.predecessors(replica).filter(|(it, _)| it.measured.is_some());
-        let excuse = old.map(|(it, _)| it.lapses().excuse(promise)).reduce(f32::max);
-        Some(replica.lapses().share() >= excuse.or(self.old_excuse)?)
     }
 
     /// The replicas that wait for this one to take their place.
@@ -277,13 +267,13 @@ impl Roster<'_> {
 
     /// Whether it keeps exiting, and not as a worker does that is restarted after a spell of work.
     pub(super) fn cannot_stay_up(&self, survey: &Survey, replica: &Replica) -> bool {
-        survey.ledger.cannot_stay_up(replica.task) || self.has_begun_to_crash(survey, replica.task)
+        survey.ledger.cannot_stay_up(replica.task) || self.has_begun_to_crash(survey, replica)
     }
 
     /// The evidence that it keeps exiting, and has just done so again.
     pub(super) fn crash_loop(&self, survey: &Survey, replica: &Replica) -> Option<String> {
         let (Replica { task, host, .. }, crashes) = (replica, survey.ledger.crashes(replica.task));
-        let is_new = is_new_program(self.job) || self.has_begun_to_crash(survey, task);
+        let is_new = is_new_program(self.job) || self.has_begun_to_crash(survey, replica);
         let is_back = replica.is_ready() && (!is_new || survey.since(task.since) >= SETTLE);
         let has_failed = match survey.ledger.track(task).proven {
             true => self.cannot_stay_up(survey, replica),
@@ -298,14 +288,24 @@ impl Roster<'_> {
         })
     }
 
+    /// Whether its requests went worse than the old replicas'. Its host's verdict of a breach adds to them.
+    fn does_worse(&self, survey: &Survey, replica: &Replica) -> bool {
+        let is_alone_in_breach = replica.is_breaching() && self.bar != Some(Bar::Breached);
+        match self.case(survey, replica) {
+            Case::Worse => true,
+            Case::Likely => is_alone_in_breach && replica.totals().requests >= COLD_REQUESTS,
+            // Requests that wait outside the handler, or never end, may be in no count.
+            _ => is_alone_in_breach && replica.totals().missed == 0,
+        }
+    }
+
     pub(super) fn verdict(&self, survey: &Survey, replica: &Replica) -> Verdict {
         if let Some(evidence) = self.crash_loop(survey, replica) {
             return Verdict::Failed(evidence);
         }
         let is_on_trial = self.is_new(replica) && self.is_held_to_the_promise();
-        let breaches = replica.is_breaching() || replica.lapses().are_a_breach();
-        if is_on_trial && self.bar != Some(Bar::Breached) && breaches {
-            let evidence = describe(replica);
+        if is_on_trial && self.does_worse(survey, replica) {
+            let evidence = self.describe(replica);
             return Verdict::Failed(format!("the new version breaks the promise: {evidence}"));
         }
         if is_on_trial
@@ -342,7 +342,7 @@ impl Roster<'_> {
                          if it need not, give it a `ready` check", task.id, host.name()),
                     false => {
                         let evidence = self.alone_fails_callers(survey, replica);
-                        format!("no run of good windows in {seconds} s: {}", evidence.unwrap_or_else(|| describe(replica)))
+                        format!("no run of good windows in {seconds} s: {}", evidence.unwrap_or_else(|| self.describe(replica)))
                     }
                 });
         }

@@ -70,7 +70,7 @@ pub(super) fn wish<'a>(
         Some(_) => SHRINKAGE,
     };
     let calm = resident.budget.good_for >= CALM_WINDOWS
-        && !usage.lapses.are_outstanding()
+        && usage.totals.failing_seconds == 0
         && digest.throttle != Throttle::Floor;
     let settled = calm && usage.samples >= CALM_WINDOWS.into() && usage.cold() <= 1.0;
     // A size that was set during an overload is corrected at once if others wait for the room.

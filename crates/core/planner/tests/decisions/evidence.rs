@@ -23,7 +23,9 @@ fn burst(since: u8, missed: u32, works: bool) -> Program {
             ..ErrorBudget::UNSPENT
         },
     };
-    Program { requests: if since == 0 { 20 } else { 0 }, budget, readable: works, ..IDLE }
+    let (requests, missed) = if since == 0 { (20, missed) } else { (0, 0) };
+    let (failed, late) = if works { (0, missed) } else { (missed, 0) };
+    Program { requests, failed, late, budget, readable: works, ..IDLE }
 }
 
 /// What runs after a deploy of v2, if `traffic` gives both versions' seconds.

@@ -41,7 +41,7 @@ impl Meter {
             late_share: late as f32 / count.max(1) as f32,
             ..ErrorBudget::UNSPENT
         };
-        Program { requests: requests as u32, budget, ..IDLE }
+        Program { requests: requests as u32, late: missed as u32, budget, ..IDLE }
     }
 }
 

@@ -1,6 +1,7 @@
 //! A leader and obedient hosts on a virtual clock. Every entry is audited.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -17,7 +18,7 @@ use tailbound_planner::{Budgets, Dispatcher, Fleet, Planner, Request, Survey, Te
 use tailbound_wire::{
     Absence, Alive, BatchUse, BudgetState, Desired, Digest, Doubt, Ending, ErrorBudget, Ground,
     Hello, Notice, NoticeKind, Phase, Report, Resident, Restraint, Strays, Tail, TaskAssignment,
-    TaskStatus, TestEnd, TestResult, Throttle, Work,
+    TaskStatus, TestEnd, TestResult, Throttle, Totals, Work,
 };
 
 const STEP: Duration = Duration::from_millis(250);
@@ -154,6 +155,8 @@ pub struct World {
     /// What every task is given as its `PORT`.
     pub port: u16,
     pub budgets: Budgets,
+    /// What each start of an agent has counted.
+    totals: RefCell<BTreeMap<(TaskId, Incarnation), Totals>>,
     planner: Planner,
     dispatcher: Dispatcher,
     tenure: Tenure,
@@ -192,6 +195,7 @@ impl World {
             virtio: false,
             port: 80,
             budgets: Budgets::default(),
+            totals: RefCell::default(),
             clock_ahead: 0,
             report_lost: false,
             lingering: false,
@@ -516,6 +520,15 @@ impl World {
         digest
     }
 
+    fn count(&self, (id, host): (TaskId, &Host), task: &TaskAssignment, counts: [u32; 3]) -> Option<Totals> {
+        let quantile = task.template.promise.as_ref()?.targets.iter().map(|it| it.quantile).max()?;
+        let [requests, failed, missed] = counts.map(u64::from);
+        let mut all = self.totals.borrow_mut();
+        let totals = all.entry((id, host.hello.incarnation)).or_default();
+        *totals = totals.then(Totals::of_second(requests, failed, missed, quantile));
+        Some(*totals)
+    }
+
     fn digest(&self, host: &Host) -> Digest {
         let assignment = self.ledger.assignment(host);
         let mut digest = self.bare_digest(host, assignment.version);
@@ -545,7 +558,7 @@ impl World {
             }
             digest.committed_cpu += cpu;
             digest.reserved.extend((task.template.class == Class::Reserved).then_some((id, cpu)));
-            let budget = if tail > 1.0 || failed > 0 { BREACHED } else { budget };
+            let budget = if tail > 1.0 || failed > 0 && budget == ErrorBudget::UNSPENT { BREACHED } else { budget };
             let mean_span_us = (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32;
             let has_succeeded = self.program(&task).readable && requests > failed;
             digest.unverified.extend((!has_succeeded).then_some(id));
@@ -575,6 +588,7 @@ impl World {
                 tail,
                 doubt: self.program(&task).doubt,
                 waits_for_disk: syncs,
+                totals: self.count((id, host), &task, [requests, failed, failed + late]),
             };
             digest.residents.extend((task.template.class == Class::Guaranteed).then_some(resident));
         }

@@ -71,13 +71,11 @@ fn version(job: &Job, number: u32, tasks: u32) -> JobVersion {
 /// While the version that undid a failed one is current, the failure is the news.
 pub fn rollout(survey: &Survey, job: &Job) -> api::Rollout {
     let version = job.current.version;
-    if let Some(failed) = &job.failed_version
-        && (failed.version == version && job.rollout == Rollout::Failed
-            || job.undone_failure().is_some())
-    {
+    let mut failed = [Some(version), job.undone_version()].into_iter().flatten();
+    if let Some((version, reason)) = failed.find_map(|it| Some((it, job.failure_of(it)?))) {
         let obstacle = job.blocked.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
-        let (version, reason) = (failed.version.into(), Some(failed.reason.clone() + &obstacle));
-        return api::Rollout { version, state: api::RolloutState::Failed, reason, canary: None };
+        let (state, reason) = (api::RolloutState::Failed, Some(format!("{reason}{obstacle}")));
+        return api::Rollout { version: version.into(), state, reason, canary: None, unproved: None };
     }
     if let Some(stage) = canary_stage(survey, job) {
         return stage;
@@ -87,7 +85,9 @@ pub fn rollout(survey: &Survey, job: &Job) -> api::Rollout {
         Rollout::Complete => api::RolloutState::Complete,
         Rollout::Failed => api::RolloutState::Failed,
     };
-    api::Rollout { version: version.into(), state, reason: job.blocked.clone(), canary: None }
+    let is_running = job.rollout == Rollout::Complete && !job.stopped;
+    let (reason, unproved) = (job.blocked.clone(), is_running.then(|| survey.unproved(job)).flatten());
+    api::Rollout { version: version.into(), state, reason, canary: None, unproved }
 }
 
 fn canary_stage(survey: &Survey, job: &Job) -> Option<api::Rollout> {
@@ -105,6 +105,7 @@ fn canary_stage(survey: &Survey, job: &Job) -> Option<api::Rollout> {
         version: job.current.version.into(),
         state: if is_paused { api::RolloutState::Paused } else { api::RolloutState::InProgress },
         reason: Some(reason),
+        unproved: None,
         canary: Some(api::CanaryStatus {
             replicas: stage.replicas,
             hold_seconds: hold.map(|hold| hold.as_secs()),

@@ -1,0 +1,152 @@
+//! Watches a program that has rolled out, until it is proved or turns out worse than the one before.
+
+use tailbound_ledger::{Change, Intent, Job, Proof, Rollout, RolloutChange, Transaction};
+use tailbound_model::grouped;
+
+use super::{
+    roster::Roster,
+    verdict::{is_heard, is_up_to_date, stays_down},
+};
+use crate::{
+    Survey,
+    measured::Replica,
+    trial::{
+        compare::{Case, crashes_more, requests_needed},
+        quantile_of,
+    },
+};
+
+/// One crash may be a mishap.
+pub(super) const MAX_CRASHES: u64 = 2;
+
+/// Logs the evidence, unless this visit has changed what it is about.
+pub(super) fn record(survey: &Survey, transaction: &mut Transaction, roster: &Roster) {
+    let job = roster.job;
+    let now = transaction.ledger().job(job.id);
+    if now.is_some_and(|it| it.current.watch == job.current.watch)
+        && let Some(change) = roster.evidence.change(survey, job)
+    {
+        let _ = transaction.push(change);
+    }
+}
+
+impl Roster<'_> {
+    /// Whether it runs a new program whose spells of work end in a failure more often than the old one's.
+    pub(super) fn has_begun_to_crash(&self, survey: &Survey, replica: &Replica) -> bool {
+        let lives = survey.lives_of(replica);
+        survey.ledger.counts_crashes(self.job)
+            && *self.job.template_of(replica.task) == self.job.spec().template
+            && survey.ledger.keeps_exiting(replica.task)
+            && lives.crashes >= MAX_CRASHES
+            && crashes_more(lives, self.evidence.watch.old_lives)
+    }
+
+    /// The change that fails the job's program, if it has rolled out and has since turned out worse.
+    pub(super) fn end_of_trial(&self, survey: &Survey) -> Option<Change> {
+        let (job, ledger) = (self.job, survey.ledger);
+        let (id, version) = (job.id, job.current.version);
+        if let Some(failure) = self.early_crashes(survey) {
+            return Some(Change::Rollout(match (ledger.cluster_version(), job.rollout) {
+                (1, _) | (_, Rollout::Complete) if !self.is_new_template(survey) => {
+                    RolloutChange::Settle { job: id, version, failure: Some(failure) }
+                }
+                _ => RolloutChange::FailWatch { job: id, version, failure },
+            }));
+        }
+        job.previous_template().and(self.evidence.watch.since)?;
+        // A move to other hosts is undone first.
+        job.stable().filter(|it| job.rollout == Rollout::Complete || it.spec.require == job.spec().require)?;
+        let failure = self.worse_requests().or_else(|| self.late_crashes(survey))?;
+        Some(Change::Rollout(match job.has_volumes() {
+            true => {
+                let failure = format!(
+                    "{failure}; it runs on, since it may have changed its volumes. To go back, run \
+                     `tailbound rollback {}`",
+                    job.name()
+                );
+                RolloutChange::Condemn { job: id, version, failure }
+            }
+            false => RolloutChange::FailWatch { job: id, version, failure },
+        }))
+    }
+
+    /// Whether the failure of its replicas is that of a new program, and not only of a restart.
+    fn is_new_template(&self, survey: &Survey) -> bool {
+        let job = self.job;
+        survey.ledger.cluster_version() >= 3
+            && job.stable().is_some_and(|it| it.spec.template != job.spec().template)
+    }
+
+    fn worse_requests(&self) -> Option<String> {
+        let is_open = self.evidence.watch.proof == Proof::Unproved && !self.evidence.watch.is_excused;
+        (is_open && self.evidence.of_program() == Case::Worse)
+            .then(|| format!("it did worse after its rollout: {}", self.evidence.describe()))
+    }
+
+    /// The evidence that most replicas keep exiting, in the minute after the rollout. A `scale` or the
+    /// like begins that minute again, and may have failed or be unfinished.
+    fn early_crashes(&self, survey: &Survey) -> Option<String> {
+        let (job, ledger) = (self.job, survey.ledger);
+        let fails = match job.rollout {
+            Rollout::Complete => {
+                let exiting = self.filled().filter(|it| self.cannot_stay_up(survey, it)).count();
+                ledger.is_watched(job) && 2 * exiting > self.holders.len()
+            }
+            _ => ledger.fails_its_watch(job, |task| ledger.cannot_stay_up(task)),
+        };
+        fails.then(|| self.filled().find_map(|it| self.crash_loop(survey, it)))?
+    }
+
+    /// The evidence that the program crashes or fails its checks, in most of the places that it had at
+    /// its rollout. By now an exit that is no failure, or a kill from outside, says nothing of it.
+    fn late_crashes(&self, survey: &Survey) -> Option<String> {
+        let (job, ledger) = (self.job, survey.ledger);
+        if !ledger.counts_crashes(job) {
+            return None;
+        }
+        let evidence = |replica: &Replica| {
+            let Replica { task, host, .. } = replica;
+            let loops = ledger.cannot_stay_up(task) && survey.lives_of(replica).crashes > 0
+                && self.evidence.watch.old_lives.crashes == 0;
+            if loops || self.has_begun_to_crash(survey, replica) {
+                return self.crash_loop(survey, replica);
+            }
+            let is_known = is_heard(survey, replica) && is_up_to_date(survey, replica);
+            let has_left = survey.since(host.registered) > super::verdict::deadline(job);
+            (is_known && has_left && stays_down(survey, replica)).then(|| {
+                let cause = task.trouble().map(|it| format!(": {it}")).unwrap_or_default();
+                format!("task {} on {} is no longer ready{cause}", task.id, host.name())
+            })
+        };
+        let had = job.stable().filter(|_| job.rollout != Rollout::Complete);
+        let had = had.map_or(u32::MAX, |it| it.replicas).min(job.current.replicas);
+        let own = self.filled().filter(|it| it.task.index < had && it.task.intent == Intent::Run);
+        let (mut failing, mut first) = (0, None);
+        for replica in own {
+            let found = evidence(replica);
+            failing += u32::from(found.is_some() || self.has_begun_to_crash(survey, replica));
+            first = first.or(found);
+        }
+        first.filter(|_| 2 * failing > had && !survey.has_a_dependency_in_trouble(job))
+    }
+}
+
+impl<'a> Survey<'a> {
+    /// What the job's program has yet to show, as a clause, if it has a promise and is not proved.
+    pub fn unproved(&self, job: &'a Job) -> Option<String> {
+        job.current.watch().proof.eq(&Proof::Unproved).then_some(())?;
+        let (evidence, needed) = (Roster::new(self, job).evidence, requests_needed(quantile_of(job)?));
+        evidence.watch.proof.eq(&Proof::Unproved).then_some(())?;
+        let seen = evidence.all();
+        let lack = match seen.requests < needed {
+            true => format!("it has had {} of the {} requests that would prove it", grouped(seen.requests), grouped(needed)),
+            false => evidence.describe(),
+        };
+        let fate = match job.previous_template() {
+            None => "",
+            Some(_) if job.has_volumes() => ", and it is marked as failed if it does worse",
+            Some(_) => ", and it is rolled back if it does worse",
+        };
+        Some(format!("{lack}{fate}"))
+    }
+}
