@@ -122,7 +122,8 @@ impl Ledger {
         }
         let before = before.filter(|job| !job.stopped && !job.spec().shape.is_batch());
         let is_same = |it: &&Release| it.spec.template == next.spec.template;
-        let proof = next.spec.template.promise.as_ref().map_or(Proof::Unjudged, |_| Proof::Unproved);
+        let proof =
+            next.spec.template.promise.as_ref().map_or(Proof::Unjudged, |_| Proof::Unproved);
         let Some(job) = before else { return Some(Arc::new(Watch { proof, ..Watch::default() })) };
         if is_same(&&job.current) && cause != Cause::Rollback {
             return job.current.watch.clone();

@@ -19,7 +19,8 @@ impl Ledger {
             return Ok(());
         };
         let check = |job: &Job| {
-            let before_watch = job.previous_template().filter(|_| self.is_prolonged(job) || self.is_on_trial(job));
+            let before_watch =
+                job.previous_template().filter(|_| self.is_prolonged(job) || self.is_on_trial(job));
             // A job that has finished goes back only at a client's request.
             let earlier = match job.ended {
                 None => [job.stable(), job.previous_sound_program(), before_watch],

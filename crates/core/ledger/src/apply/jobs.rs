@@ -9,8 +9,8 @@ use tailbound_model::{JobId, Millicores, Shape, Template};
 
 use crate::{
     Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Host, Intent, Job,
-    Ledger, Lengths, Proof, Refusal, Release, Rollout, Standing, Task, VersionNote, Watch, events::bounded,
-    history::Chains, outcome::Rejection, pipeline::Occasion, queue::Queue,
+    Ledger, Lengths, Proof, Refusal, Release, Rollout, Standing, Task, VersionNote, Watch,
+    events::bounded, history::Chains, outcome::Rejection, pipeline::Occasion, queue::Queue,
 };
 
 /// Ended jobs count until they expire, so this also allows 1,500 short jobs a second.
@@ -464,7 +464,12 @@ impl Ledger {
         Ok(())
     }
 
-    pub(crate) fn condemn(&mut self, id: JobId, version: u32, reason: &str) -> Result<(), Conflict> {
+    pub(crate) fn condemn(
+        &mut self,
+        id: JobId,
+        version: u32,
+        reason: &str,
+    ) -> Result<(), Conflict> {
         if self.active_job(id)?.current.version != version {
             return Err(Conflict::Job);
         }

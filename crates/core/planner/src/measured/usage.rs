@@ -74,7 +74,8 @@ impl Usage {
         // An older agent gives no totals, and only some of its windows.
         let work = window.work.filter(|_| !window.warming).unwrap_or_default();
         let [requests, failed, missed] = [work.requests, work.failed, work.missed].map(u64::from);
-        let summed = || self.totals.then(Totals::of_second(requests, failed, missed, Quantile::P99));
+        let summed =
+            || self.totals.then(Totals::of_second(requests, failed, missed, Quantile::P99));
         self.totals = window.totals.unwrap_or_else(summed);
         if window.warming || window.tail == Tail::Unmeasured {
             return self;

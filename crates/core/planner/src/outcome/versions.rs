@@ -71,7 +71,9 @@ pub(super) fn present<'a>(survey: &Survey<'a>, job: &'a Job, progress: &str) -> 
             None => {
                 let doubt = survey.unproved(job).map(|it| format!("; it is unproved: {it}"));
                 let doubt = doubt.unwrap_or_default();
-                return Fate::Done(format!("{name} version {version} is rolled out: {progress}{doubt}"));
+                return Fate::Done(format!(
+                    "{name} version {version} is rolled out: {progress}{doubt}"
+                ));
             }
         }
     }

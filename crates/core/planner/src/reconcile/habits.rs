@@ -40,8 +40,7 @@ impl SeenHabits {
             task.was_ready() && closed.contains(&task.id) && survey.since(task.since) >= needed
         };
         let seen = self.0.get(&job.id).copied();
-        let mut known =
-            [survey.ledger.course(job).habits].into_iter().chain(seen);
+        let mut known = [survey.ledger.course(job).habits].into_iter().chain(seen);
         let mut habits = known.find(|it| it.revision == old.revision).unwrap_or_default();
         habits.revision = old.revision;
         habits.listened |= listens;
@@ -67,4 +66,3 @@ pub(super) fn record(transaction: &mut Transaction, job: &Job, habits: Option<Ha
         );
     }
 }
-

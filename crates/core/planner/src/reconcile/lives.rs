@@ -24,11 +24,18 @@ impl<'a> Survey<'a> {
         let is_open = |index| index < job.current.replicas && !held.contains(&index);
         let young = Vec::from_iter(replicas.iter().filter(|it| is_open(it.task.index)));
         // Lives that end in a hang are long, and none of them counts as having lasted.
-        let hangs = |it: &Replica| job.stable().is_none() && !roster.has_lasted(self, it) && job.spec().template.live.is_some() && self.lives_of(it).crashes >= MAX_CRASHES;
+        let hangs = |it: &Replica| {
+            job.stable().is_none()
+                && !roster.has_lasted(self, it)
+                && job.spec().template.live.is_some()
+                && self.lives_of(it).crashes >= MAX_CRASHES
+        };
         if let Some(Replica { task, host, .. }) = young.iter().find(|it| hangs(it)) {
             return Some(Fate::Failed(format!(
                 "{0} does not stay up: task {1} on {2} keeps failing its `live` check; see `tailbound logs {0}`",
-                job.name(), task.id, host.name()
+                job.name(),
+                task.id,
+                host.name()
             )));
         }
         let mut dying = young.iter().filter(|it| roster.cannot_stay_up(self, it));

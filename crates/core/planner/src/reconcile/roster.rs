@@ -109,14 +109,21 @@ impl<'a> Roster<'a> {
         let serving = surplus.iter().map(|(it, _)| it).chain(held).filter(|it| it.tail().is_some());
         // In a long hold, a canary may be the first to breach for a cause that all replicas share.
         let is_bad = |it: &Replica| {
-            it.is_breaching() || it.totals().failing_seconds > 1 || job.canary.is_some() && it.is_suffering()
+            it.is_breaching()
+                || it.totals().failing_seconds > 1
+                || job.canary.is_some() && it.is_suffering()
         };
         let (count, bad) = serving.fold((0, 0), |(n, bad), r| (n + 1, bad + u32::from(is_bad(r))));
         let bar = (count > 0).then_some(if 2 * bad > count { Bar::Breached } else { Bar::Held });
         let bar = bar.or(survey.ledger.course(job).bar);
         let is_new = |it: &&Replica| it.task.revision == job.current.revision;
         let (new, mut old): (Vec<_>, Vec<_>) = holders.iter().flatten().partition(is_new);
-        old.extend(surplus.iter().filter(|(it, why)| !why.is_unheard() && !job.is_canary(it.task)).map(|(it, _)| it));
+        old.extend(
+            surplus
+                .iter()
+                .filter(|(it, why)| !why.is_unheard() && !job.is_canary(it.task))
+                .map(|(it, _)| it),
+        );
         let evidence = Evidence::gather(survey, job, [&new, &old], bar);
         Self { job, holders, surplus, bar, has_traffic: count > 0, old_listened: false, evidence }
     }

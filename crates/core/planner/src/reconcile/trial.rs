@@ -55,7 +55,9 @@ impl Roster<'_> {
         }
         job.previous_template().and(self.evidence.watch.since)?;
         // A move to other hosts is undone first.
-        job.stable().filter(|it| job.rollout == Rollout::Complete || it.spec.require == job.spec().require)?;
+        job.stable().filter(|it| {
+            job.rollout == Rollout::Complete || it.spec.require == job.spec().require
+        })?;
         let failure = self.worse_requests().or_else(|| self.late_crashes(survey))?;
         Some(Change::Rollout(match job.has_volumes() {
             true => {
@@ -78,7 +80,8 @@ impl Roster<'_> {
     }
 
     fn worse_requests(&self) -> Option<String> {
-        let is_open = self.evidence.watch.proof == Proof::Unproved && !self.evidence.watch.is_excused;
+        let is_open =
+            self.evidence.watch.proof == Proof::Unproved && !self.evidence.watch.is_excused;
         (is_open && self.evidence.of_program() == Case::Worse)
             .then(|| format!("it did worse after its rollout: {}", self.evidence.describe()))
     }
@@ -106,7 +109,8 @@ impl Roster<'_> {
         }
         let evidence = |replica: &Replica| {
             let Replica { task, host, .. } = replica;
-            let loops = ledger.cannot_stay_up(task) && survey.lives_of(replica).crashes > 0
+            let loops = ledger.cannot_stay_up(task)
+                && survey.lives_of(replica).crashes > 0
                 && self.evidence.watch.old_lives.crashes == 0;
             if loops || self.has_begun_to_crash(survey, replica) {
                 return self.crash_loop(survey, replica);
@@ -135,11 +139,16 @@ impl<'a> Survey<'a> {
     /// What the job's program has yet to show, as a clause, if it has a promise and is not proved.
     pub fn unproved(&self, job: &'a Job) -> Option<String> {
         job.current.watch().proof.eq(&Proof::Unproved).then_some(())?;
-        let (evidence, needed) = (Roster::new(self, job).evidence, requests_needed(quantile_of(job)?));
+        let (evidence, needed) =
+            (Roster::new(self, job).evidence, requests_needed(quantile_of(job)?));
         evidence.watch.proof.eq(&Proof::Unproved).then_some(())?;
         let seen = evidence.all();
         let lack = match seen.requests < needed {
-            true => format!("it has had {} of the {} requests that would prove it", grouped(seen.requests), grouped(needed)),
+            true => format!(
+                "it has had {} of the {} requests that would prove it",
+                grouped(seen.requests),
+                grouped(needed)
+            ),
             false => evidence.describe(),
         };
         let fate = match job.previous_template() {

@@ -13,7 +13,10 @@ use crate::{
     Survey, assess,
     health::most,
     measured::Replica,
-    trial::{self, compare::{COLD_REQUESTS, Case}},
+    trial::{
+        self,
+        compare::{COLD_REQUESTS, Case},
+    },
 };
 
 /// How long a new replica stays ready before it is trusted, which catches a crash at start-up.
@@ -186,7 +189,10 @@ impl Roster<'_> {
         let was_cold = !(is_held && is_new_program(self.job))
             && own.failed < own.requests
             && own.bad_seconds <= PROOF_WINDOWS;
-        let is_unseen = is_held && is_new_program(self.job) && !is_steady && own.missed == 0
+        let is_unseen = is_held
+            && is_new_program(self.job)
+            && !is_steady
+            && own.missed == 0
             && self.predecessor(replica) == Some(Reason::Outdated);
         (case < Case::Likely || was_cold)
             && (self.bar == Some(Bar::Breached) || !replica.is_breaching())
@@ -212,9 +218,7 @@ impl Roster<'_> {
                     usage.windows >= PROOF_WINDOWS || self.bar.is_none() || waited
                 }
             };
-            !resident.warming
-                && shown
-                && u32::from(resident.budget.good_for) >= PROOF_WINDOWS
+            !resident.warming && shown && u32::from(resident.budget.good_for) >= PROOF_WINDOWS
         })
     }
 
@@ -305,8 +309,12 @@ impl Roster<'_> {
         }
         let is_on_trial = self.is_new(replica) && self.is_held_to_the_promise();
         if is_on_trial && self.does_worse(survey, replica) {
-            let evidence = self.describe(replica);
-            return Verdict::Failed(format!("the new version breaks the promise: {evidence}"));
+            let fault = match (replica.is_breaching(), self.job.is_canary(replica.task)) {
+                (true, _) => "the new version breaks the promise",
+                (false, true) => "the canary did worse",
+                (false, false) => "the new version did worse",
+            };
+            return Verdict::Failed(format!("{fault}: {}", self.describe(replica)));
         }
         if is_on_trial
             && let Some(evidence) = survey.callers_blame(self.job, replica.task)

@@ -17,7 +17,7 @@ const WORSE_SECONDS: u32 = 5;
 const RECOVERY_SECONDS: u32 = 4;
 /// Failures matter from this share of the misses that the promise allows.
 const NOTABLE_FAILURES: f64 = 0.1;
-/// An old version that was never seen to miss is taken to miss less than this share.
+/// An old version that was never seen to miss is taken to miss less than this share, however few its requests.
 const UNSEEN_MISSES: f64 = 0.25;
 /// A replica's first few requests may be slow because they are the first.
 pub(crate) const COLD_REQUESTS: u64 = 20;
@@ -73,8 +73,12 @@ fn doubled(share: f64) -> f64 {
 /// The evidence that the new side has more bad requests than `allowed`, and more than the old side.
 fn weight(new: (u64, u64), old: (u64, u64), allowed: f64) -> f64 {
     let is_old_sound = old.0 as f64 <= allowed * old.1 as f64;
-    let alone = if is_old_sound { excess(new, doubled(allowed).max(UNSEEN_MISSES)) } else { 0.0 };
-    excess(new, allowed).min(surprise(new, old)).max(alone)
+    let unseen = (doubled(allowed) + LIKELY / old.1 as f64).min(UNSEEN_MISSES);
+    let alone = if is_old_sound { excess(new, unseen.max(doubled(allowed))) } else { 0.0 };
+    // Any excess over the promise is reason enough to wait, if the old side had none like it.
+    let over = excess(new, allowed);
+    let over = if over > 0.0 { over.max(SUSPICIOUS) } else { 0.0 };
+    over.min(surprise(new, old)).max(alone)
 }
 
 /// Whether its latest good run is too long to be luck, at the rate at which it missed before.
@@ -110,7 +114,8 @@ pub(crate) fn judge(new: &Totals, old: &Totals, quantile: Quantile) -> Case {
     let missing = weigh(|it| it.missed, allowed);
     let is_mending = 2 * new.clean >= new.requests;
     let is_one_stall = new.bad_seconds < 2 && 2 * new.missed <= new.requests;
-    let has_only_failed = new.failed > 0 && new.failed == new.requests && 2 * old.failed <= old.requests;
+    let has_only_failed =
+        new.failed > 0 && new.failed == new.requests && 2 * old.failed <= old.requests;
     let sure = if new.requests < COLD_REQUESTS { failing } else { failing.max(missing) };
     match failing.max(missing) {
         _ if has_recovered(new) => proof(new, old, quantile),
@@ -130,6 +135,7 @@ fn proof(new: &Totals, old: &Totals, quantile: Quantile) -> Case {
     let too_many = doubled((1.0 - quantile.share()).max(excused));
     let good = new.requests.saturating_sub(new.missed);
     match new.requests >= requests_needed(quantile)
+        && new.failing_seconds == 0
         && excess((good, new.requests), 1.0 - too_many) >= LIKELY
     {
         true => Case::Proved,
@@ -152,7 +158,9 @@ mod tests {
     fn cases(seed: u64, rate: u64, shares: [f64; 2], quantile: Quantile) -> Vec<Case> {
         let (mut random, mut seen) = (SmallRng::seed_from_u64(seed), [Totals::default(); 2]);
         let second = |_| {
-            for (seen, (share, rate)) in seen.iter_mut().zip(shares.into_iter().zip([rate, 3 * rate])) {
+            for (seen, (share, rate)) in
+                seen.iter_mut().zip(shares.into_iter().zip([rate, 3 * rate]))
+            {
                 let failed = (0..rate).filter(|_| random.random_bool(share)).count() as u64;
                 *seen = seen.then(Totals::of_second(rate, failed, 0, quantile));
             }

@@ -43,7 +43,6 @@ impl Evidence {
     ) -> Self {
         let (watch, quantile) = (job.current.watch(), quantile_of(job));
         let mut evidence = Self { watch, quantile, ..Self::default() };
-        let is_replaced = |it: &&Replica| *job.template_of(it.task) != job.spec().template;
         let replaces_a_program = job.rollout == Rollout::Rolling && watch.since.is_none();
         if replaces_a_program && watch.counts_crashes {
             evidence.note_old_lives(survey, job, old);
@@ -61,7 +60,9 @@ impl Evidence {
         }
         evidence.count(survey, job, [new, old], quantile);
         let scores = evidence.scores.as_ref();
-        if let Some(it) = scores.filter(|_| replaces_a_program && old.iter().any(is_replaced)) {
+        if let Some(it) = scores
+            .filter(|_| replaces_a_program && old.iter().any(|it| runs_another_program(job, it)))
+        {
             let seen = baseline(it.past, it.beside, quantile);
             evidence.watch.baseline = if seen.requests > 0 { seen } else { watch.baseline };
         }
@@ -75,14 +76,20 @@ impl Evidence {
         let before = job.stable().map(Release::watch).unwrap_or_default().old_lives;
         let usual = before.seconds.checked_div(before.crashes);
         let is_young = usual.is_some_and(|it| seen.seconds < YOUNG_SECONDS.max(2 * it));
-        let seen = if seen.crashes == 0 && is_young { before } else { seen };
-        // The count only falls as old replicas go.
-        if seen.crashes > self.watch.old_lives.crashes {
-            (self.watch.old_lives, self.is_fleeting) = (seen, true);
+        let is_first = self.watch.old_lives.seconds == 0 && seen.seconds > 0;
+        // Later looks see fewer replicas, as the old ones go.
+        if is_first || seen.crashes > self.watch.old_lives.crashes {
+            self.watch.old_lives = if seen.crashes == 0 && is_young { before } else { seen };
         }
     }
 
-    fn count(&mut self, survey: &Survey, job: &Job, [new, old]: [&[&Replica]; 2], quantile: Quantile) {
+    fn count(
+        &mut self,
+        survey: &Survey,
+        job: &Job,
+        [new, old]: [&[&Replica]; 2],
+        quantile: Quantile,
+    ) {
         let logged = survey.ledger.scores(job).filter(|it| it.revision == job.current.revision);
         let begun = Scores { revision: job.current.revision, ..Scores::default() };
         let mut scores = logged.cloned().unwrap_or(begun);
@@ -97,7 +104,11 @@ impl Evidence {
             let is_telling = replica.tail().is_some_and(|tail| {
                 f64::from(tail) < HEDGED_TAIL || !old.is_empty() && !has_batch_work(survey, replica)
             });
-            let lost = if counts_hedges && (is_old || is_telling) { survey.overtaken(replica.task) } else { 0 };
+            let lost = if counts_hedges && (is_old || is_telling) {
+                survey.overtaken(replica.task)
+            } else {
+                0
+            };
             self.is_fleeting |= lost > 0;
             (score, with_lost_hedges(usage.totals.since(earlier), lost, quantile))
         };
@@ -112,7 +123,12 @@ impl Evidence {
             scores.replicas.insert(replica.task.id, score);
         }
         scores.beside = scores.beside.then(beside);
-        let is_alone = !old.iter().any(|it| it.measured.is_some());
+        // A replica of the same program cannot speak for it in its trial.
+        let is_alone = !old.iter().any(|it| {
+            it.measured.is_some()
+                && (self.watch.proof != Proof::Unproved || runs_another_program(job, it))
+        });
+        let mut was_excused = false;
         for replica in new {
             let (mut score, more) = read(replica, false);
             let is_excused = is_alone
@@ -126,9 +142,10 @@ impl Evidence {
             if replica.is_ready() {
                 score.beside = score.beside.then(beside);
             }
+            was_excused |= is_excused;
             scores.replicas.insert(replica.task.id, Score { is_old: false, ..score });
         }
-        self.is_fleeting |= !old.is_empty();
+        self.is_fleeting |= was_excused || !old.is_empty();
         self.scores = Some(scores);
     }
 
@@ -136,7 +153,8 @@ impl Evidence {
     fn conclude(&mut self, survey: &Survey, job: &Job, new: &[&Replica], is_alone: bool) {
         let sound = |it: &&Replica| it.totals().clean_seconds >= SOUND_SECONDS;
         if self.watch.is_excused && is_alone && job.rollout == Rollout::Complete {
-            self.watch.is_excused = !new.iter().any(sound) || new.iter().any(|it| it.is_suffering());
+            self.watch.is_excused =
+                !new.iter().any(sound) || new.iter().any(|it| it.is_suffering());
         }
         if self.watch.proof != Proof::Unproved {
             return;
@@ -145,9 +163,12 @@ impl Evidence {
         self.watch.has_served |= all.requests > all.missed;
         if job.canary.is_none() && self.of_program() == Case::Proved {
             let is_read = |it: &&Replica| {
-                survey.digest(it.host).is_some_and(|digest| !digest.unverified.contains(&it.task.id))
+                survey
+                    .digest(it.host)
+                    .is_some_and(|digest| !digest.unverified.contains(&it.task.id))
             };
-            self.watch.proof = if new.iter().any(is_read) { Proof::Proved } else { Proof::Unjudged };
+            self.watch.proof =
+                if new.iter().any(is_read) { Proof::Proved } else { Proof::Unjudged };
         }
     }
 
@@ -221,6 +242,10 @@ impl Evidence {
     }
 }
 
+fn runs_another_program(job: &Job, replica: &Replica) -> bool {
+    *job.template_of(replica.task) != job.spec().template
+}
+
 fn sum(a: Lives, b: Lives) -> Lives {
     Lives { crashes: a.crashes + b.crashes, seconds: a.seconds + b.seconds }
 }
@@ -243,7 +268,7 @@ impl Survey<'_> {
     pub(crate) fn lives_of(&self, Replica { task, host, .. }: &Replica) -> Lives {
         let crashes = self.digest(host).and_then(|it| it.supervised.crashes.get(&task.id));
         let crashes = crashes.copied().unwrap_or(0).into();
-        Lives { crashes, seconds: self.since(task.assigned).as_secs() }
+        Lives { crashes, seconds: self.since(task.assigned).as_secs().max(1) }
     }
 
     /// Whether a job that this one waits for is down, or misses its own promise.

@@ -197,6 +197,7 @@ fn a_rollout_that_can_never_be_whole_ends_as_failed_and_a_rollback_is_not_undone
             world.accept(&format!("web {program}; promise; replicas = 2"));
             world.run(70);
         }
+        world.skip(3600);
         let broken = Program { starts: false, ..IDLE };
         world.programs.extend([("v1", broken), ("v2", broken)]);
         world.run(1);

@@ -40,6 +40,7 @@ mod sizing;
 mod standby;
 mod states;
 mod succession;
+mod trials;
 mod trickles;
 mod turns;
 mod unverified;

@@ -345,7 +345,7 @@ fn files_that_keep_the_replicas_do_not_end_the_watch_of_a_new_program() {
                 world.run(8);
             }
             if !crashes {
-                world.run(70);
+                world.skip(3600);
             }
             let deletion = world.request(Request::Access(AccessChange::RemoveSecret(key())));
             if crashes {

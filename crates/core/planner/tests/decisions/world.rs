@@ -520,8 +520,14 @@ impl World {
         digest
     }
 
-    fn count(&self, (id, host): (TaskId, &Host), task: &TaskAssignment, counts: [u32; 3]) -> Option<Totals> {
-        let quantile = task.template.promise.as_ref()?.targets.iter().map(|it| it.quantile).max()?;
+    fn count(
+        &self,
+        (id, host): (TaskId, &Host),
+        task: &TaskAssignment,
+        counts: [u32; 3],
+    ) -> Option<Totals> {
+        let quantile =
+            task.template.promise.as_ref()?.targets.iter().map(|it| it.quantile).max()?;
         let [requests, failed, missed] = counts.map(u64::from);
         let mut all = self.totals.borrow_mut();
         let totals = all.entry((id, host.hello.incarnation)).or_default();
@@ -558,7 +564,11 @@ impl World {
             }
             digest.committed_cpu += cpu;
             digest.reserved.extend((task.template.class == Class::Reserved).then_some((id, cpu)));
-            let budget = if tail > 1.0 || failed > 0 && budget == ErrorBudget::UNSPENT { BREACHED } else { budget };
+            let budget = if tail > 1.0 || failed > 0 && budget == ErrorBudget::UNSPENT {
+                BREACHED
+            } else {
+                budget
+            };
             let mean_span_us = (1e6 * cores * in_spans / f64::from(requests.max(1))) as u32;
             let has_succeeded = self.program(&task).readable && requests > failed;
             digest.unverified.extend((!has_succeeded).then_some(id));

@@ -75,7 +75,13 @@ pub fn rollout(survey: &Survey, job: &Job) -> api::Rollout {
     if let Some((version, reason)) = failed.find_map(|it| Some((it, job.failure_of(it)?))) {
         let obstacle = job.blocked.as_ref().map(|it| format!("; {it}")).unwrap_or_default();
         let (state, reason) = (api::RolloutState::Failed, Some(format!("{reason}{obstacle}")));
-        return api::Rollout { version: version.into(), state, reason, canary: None, unproved: None };
+        return api::Rollout {
+            version: version.into(),
+            state,
+            reason,
+            canary: None,
+            unproved: None,
+        };
     }
     if let Some(stage) = canary_stage(survey, job) {
         return stage;
@@ -86,7 +92,8 @@ pub fn rollout(survey: &Survey, job: &Job) -> api::Rollout {
         Rollout::Failed => api::RolloutState::Failed,
     };
     let is_running = job.rollout == Rollout::Complete && !job.stopped;
-    let (reason, unproved) = (job.blocked.clone(), is_running.then(|| survey.unproved(job)).flatten());
+    let (reason, unproved) =
+        (job.blocked.clone(), is_running.then(|| survey.unproved(job)).flatten());
     api::Rollout { version: version.into(), state, reason, canary: None, unproved }
 }
 
