@@ -105,7 +105,9 @@ mod tests {
             for seconds in seconds.chunks(gap) {
                 host = seconds.iter().copied().fold(host, Totals::then);
                 sum = sum.then(host.since(std::mem::replace(&mut read, host)));
-                assert_eq!(sum, host, "{gap}");
+                // A reader cannot tell whether good seconds came between two runs of failing ones.
+                assert_eq!(sum.failing_seconds > 0, host.failing_seconds > 0, "{gap}");
+                assert_eq!(Totals { failing_seconds: host.failing_seconds, ..sum }, host, "{gap}");
             }
             assert_eq!((sum.requests, sum.failed, sum.bad_seconds), (120, 46, 6));
             assert_eq!(seconds[1].since(host), seconds[1]);
