@@ -38,6 +38,9 @@ pub const ADDED: &[Added] = &[
     (3, "Progress", "scores"),
     (3, "RolloutChange", "Score"),
     (3, "RolloutChange", "Condemn"),
+    (3, "Ties", "silent_proxies"),
+    (3, "EventKind", "ProxySilent"),
+    (3, "EventKind", "ProxyCleared"),
 ];
 
 /// The version of this program.

@@ -133,7 +133,14 @@ impl<'a> Survey<'a> {
         let verdict = self.hear_callers(job, self.judge(job, &replicas, rate));
         let over_target = verdict.0 == PromiseState::Broken && !replicas.is_empty();
         let verdict = self.weigh_evidence(job, promise, &replicas, verdict);
-        let (state, mut reason) = allow_for_rate(verdict, promise, &replicas, rate);
+        let verdict = allow_for_rate(verdict, promise, &replicas, rate);
+        let (state, mut reason) = match (verdict, self.proxy_silence(job)) {
+            (verdict, None) => verdict,
+            ((state, reason), Some((silence, true))) if state != PromiseState::Broken => {
+                (PromiseState::AtRisk, format!("{silence}; {reason}"))
+            }
+            ((state, reason), Some((silence, _))) => (state, format!("{reason}; {silence}")),
+        };
         if let Some((task, doubt)) = replicas.iter().find_map(|it| Some((it.task, it.doubt()?))) {
             reason += &format!("; task {} is in doubt, since {doubt}", task.id);
         }
@@ -331,6 +338,11 @@ impl<'a> Survey<'a> {
             }
             (_, Some(cause)) => {
                 (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {cause}"))
+            }
+            _ if self.fleet.rations.in_breach.contains(&job.id) => {
+                let reason =
+                    format!("late or failed requests are still ending; {}", describe(worst));
+                (PromiseState::AtRisk, reason)
             }
             _ if replicas.iter().filter_map(Replica::doubt).any(|it| it != Doubt::Unread) => (
                 PromiseState::Unmeasured,
