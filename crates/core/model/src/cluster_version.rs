@@ -37,6 +37,13 @@ pub const ADDED: &[Added] = &[
     (3, "Check", "external"),
     (3, "Users", "counted"),
     (3, "Record", "user"),
+    (3, "Release", "watch"),
+    (3, "Progress", "scores"),
+    (3, "RolloutChange", "Score"),
+    (3, "RolloutChange", "Condemn"),
+    (3, "Ties", "silent_proxies"),
+    (3, "EventKind", "ProxySilent"),
+    (3, "EventKind", "ProxyCleared"),
 ];
 
 /// The version of this program.
