@@ -465,8 +465,7 @@ impl Supervisor {
                 let (port, prober) = (*named.unwrap_or(&ports.main), prober.clone());
                 let owner = residents.owner(task).filter(|_| purpose == Purpose::Ready);
                 self.probes.push(Box::pin(async move {
-                    let reply = prober.ask(port, &check).await;
-                    let reply = owner.iter().fold(reply, |reply, owner| owner.vouch(port, reply));
+                    let reply = prober.ask_of(owner, port, &check).await;
                     (task, attempt, Answer { purpose, reply })
                 }));
             }

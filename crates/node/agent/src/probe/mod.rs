@@ -50,7 +50,15 @@ impl Prober {
         }
     }
 
-    pub async fn ask(&self, port: u16, check: &Check) -> Reply {
+    /// A good answer counts only if the listener is the `owner`'s, where one is given.
+    pub async fn ask_of(&self, owner: Option<Owner>, port: u16, check: &Check) -> Reply {
+        match (self.ask(port, check).await, owner) {
+            (Reply::Passed, Some(owner)) => owner.vouch(port),
+            (reply, _) => reply,
+        }
+    }
+
+    async fn ask(&self, port: u16, check: &Check) -> Reply {
         let address = format!("{}:{port}", self.host);
         // Neither the time that a look-up takes, nor its failure, says anything of the task.
         let found = match names::resolve(&address).await {

@@ -14,13 +14,10 @@ pub enum Owner {
 }
 
 impl Owner {
-    /// Turns a good `reply` from `port` into a failure, if only other programs listen there.
-    pub fn vouch(&self, port: u16, reply: Reply) -> Reply {
-        if reply != Reply::Passed {
-            return reply;
-        }
+    /// What a good answer from `port` is worth.
+    pub(super) fn vouch(&self, port: u16) -> Reply {
         match self.has_stranger(port) {
-            Ok(false) => reply,
+            Ok(false) => Reply::Passed,
             Ok(true) => Reply::Failed(format!(
                 "{}; if it does so for the job, add `external = true` to `ready`",
                 Answered(port)
