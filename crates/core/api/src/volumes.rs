@@ -33,6 +33,12 @@ inputs! {
         pub replica: u32,
     }
 
+    /// The body of `POST /v1/volumes/JOB/accept`.
+    pub struct VolumeAcceptance {
+        /// The replica that is to start on whatever its folder holds.
+        pub replica: u32,
+    }
+
     /// The body of `POST /v1/volumes/JOB/move`.
     pub struct VolumeMove {
         /// The replica.

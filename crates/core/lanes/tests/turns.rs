@@ -159,6 +159,7 @@ fn report(start: u64, ledger: &Ledger) -> FromHost {
         notices: vec![],
         strays: None,
         cpu_times: Vec::new(),
+        seals: Vec::new(),
     };
     FromHost::Report(report, ledger.version())
 }

@@ -12,7 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::Version;
-use tailbound_wire::{Source, VolumeId};
+use tailbound_wire::{Evidence, Source, VolumeId};
 
 use crate::HostId;
 
@@ -30,6 +30,9 @@ pub struct Volume {
     /// The last epoch in which a task is known to have run on it, or on a folder that it replaced.
     /// Serials order the folders of one history only: after a restore a replica may go on under a low one.
     pub(crate) used_in: u64,
+    /// What its host must find in it.
+    #[serde(default)]
+    pub(crate) evidence: Evidence,
 }
 
 /// What its host is known to have.
@@ -177,9 +180,14 @@ impl Volume {
 
     /// This folder after a restore. Anything may have happened to it since the backup.
     pub(crate) fn restored(&self) -> Self {
-        self.in_state(match self.role() {
+        self.unaccepted().in_state(match self.role() {
             VolumeRole::Home => CopyState::Unconfirmed(self.arrival().cloned()),
             VolumeRole::Spare | VolumeRole::Removing => CopyState::Spare,
         })
+    }
+
+    /// Without an operator's word, which was for the files that it had then.
+    pub(crate) fn unaccepted(&self) -> Self {
+        Self { evidence: Evidence { accepted: None, ..self.evidence.clone() }, ..self.clone() }
     }
 }

@@ -24,6 +24,8 @@ pub enum VolumeOrder {
     Move { replica: u32, to: HostName, serial: Option<u64>, unverified: bool },
     /// Deletes the spare of `replica` that has this `serial`. If several have, `host` says which.
     RemoveSpare { replica: u32, serial: u64, host: Option<HostName> },
+    /// Lets `replica` start once on whatever its folder holds, though that differs from its seal.
+    Accept { replica: u32 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -154,7 +156,11 @@ impl Ledger {
         let left = self.volumes.on(host).filter(|it| it.role() != VolumeRole::Home);
         left.filter_map(|it| {
             let Move { source, ordered, .. } = self.volumes.copy_of(it)?.arrival()?;
-            (*source == Source::Reading).then(|| ReadOrder { id: it.id.clone(), ordered: *ordered })
+            (*source == Source::Reading).then(|| ReadOrder {
+                id: it.id.clone(),
+                ordered: *ordered,
+                evidence: it.evidence.clone(),
+            })
         })
     }
 
@@ -165,6 +171,7 @@ impl Ledger {
             moved_from: volume.map(|it| it.moved_from().to_vec()).unwrap_or_default(),
             held: volume.is_some_and(|it| self.is_held(it)),
             source: volume.and_then(Volume::arrival).map(|it| it.source.clone()),
+            evidence: volume.map(|it| it.evidence.clone()).unwrap_or_default(),
             id,
         }
     }

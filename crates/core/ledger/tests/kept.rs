@@ -107,6 +107,7 @@ impl Cluster {
             notices: Vec::new(),
             strays: None,
             cpu_times: Vec::new(),
+            seals: Vec::new(),
         })));
     }
 

@@ -85,7 +85,14 @@ mod tests {
 
     fn moved(source: Source) -> VolumeUse {
         let (id, source) = ("db.0.7".parse().unwrap(), Some(source));
-        VolumeUse { id, must_exist: true, moved_from: vec![6], held: false, source }
+        VolumeUse {
+            id,
+            must_exist: true,
+            moved_from: vec![6],
+            held: false,
+            source,
+            evidence: Default::default(),
+        }
     }
 
     fn check(source: Source, has_arrived: bool, copy: &Checksums) -> CopyCheck {

@@ -13,6 +13,7 @@ mod load_limit;
 mod load_search;
 mod removals;
 mod room;
+mod seals;
 mod standby;
 mod task;
 #[cfg(test)]
@@ -37,6 +38,7 @@ pub use health::{Answer, Purpose, Reply};
 pub use limits::Reached;
 pub use load_search::{LoadSearch, Step, StepOutcome};
 pub use removals::{RemovalStep, Removals};
+pub use seals::{Doubt, Sight, Sights, find_doubt};
 use task::Task;
 pub use weight::{Company, Overrun, job_weights};
 

@@ -262,6 +262,12 @@ impl Task {
         });
         self.listed = entry.is_some();
         if let Some(entry) = entry {
+            let accepted = |task: &TaskAssignment| task.volume.as_ref()?.evidence.accepted;
+            if let Stage::Waiting { due, .. } = &mut self.stage
+                && accepted(entry) > accepted(held)
+            {
+                *due = Mono(0);
+            }
             self.memo.assignment = entry.clone();
         }
     }

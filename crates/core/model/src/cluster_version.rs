@@ -34,6 +34,10 @@ pub const ADDED: &[Added] = &[
     (2, "Host", "written_off"),
     (2, "Declaration", "unroutable"),
     (2, "Release", "ran_badly"),
+    (3, "Report", "seals"),
+    (3, "ReadOrder", "evidence"),
+    (3, "Volume", "evidence"),
+    (3, "VolumeOrder", "Accept"),
 ];
 
 /// The version of this program.

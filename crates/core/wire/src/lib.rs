@@ -15,6 +15,7 @@ mod load_test;
 mod protection;
 mod report;
 mod routes;
+mod seal;
 pub mod shared_tasks;
 mod timing;
 mod user;
@@ -36,6 +37,7 @@ pub use report::{
     SECRETS_WITHOUT_ROOT, Strays, TaskStatus,
 };
 pub use routes::RouteTable;
+pub use seal::{Evidence, FolderId, Holds, Listing, Seal, Trace};
 pub use timing::{Calls, Caveat, Doubt, Remark};
 pub use user::UserNumber;
 pub use volume::{Checksum, Checksums, Holdings, ReadOrder, Removal, Source, VolumeId, VolumeUse};

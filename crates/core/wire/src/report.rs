@@ -85,6 +85,9 @@ pub struct Report {
     /// In order of task and launch.
     #[serde(default)]
     pub cpu_times: Vec<CpuTime>,
+    /// The newest seal of each folder that has been given one.
+    #[serde(default)]
+    pub seals: Vec<(crate::VolumeId, crate::Seal)>,
 }
 
 /// All the CPU time that a best-effort task has used from one launch on. The ledger counts only what is more

@@ -52,6 +52,9 @@ pub struct VolumeUse {
     /// Set from a move until a task has run on the copy.
     #[serde(default)]
     pub source: Option<Source>,
+    /// What the folder must agree with.
+    #[serde(default)]
+    pub evidence: crate::Evidence,
 }
 
 /// An order to delete a folder.
@@ -70,6 +73,9 @@ pub struct ReadOrder {
     pub id: VolumeId,
     /// When the move was last ordered. A reading that began before that does not answer this order.
     pub ordered: Version,
+    /// What the folder must agree with.
+    #[serde(default)]
+    pub evidence: crate::Evidence,
 }
 
 /// What the copy that a move names must be equal to.

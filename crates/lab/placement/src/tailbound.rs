@@ -270,6 +270,7 @@ impl Scheduler for Tailbound {
                     notices,
                     strays: None,
                     cpu_times: Vec::new(),
+                    seals: Vec::new(),
                 })));
             }
         }

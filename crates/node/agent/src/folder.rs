@@ -11,7 +11,6 @@
 //! private/unforwarded.lost     when each job last lost one
 //! private/speeds               what best-effort jobs use when they are free
 //! private/volume-disk          where the volumes' disk was mounted
-//! private/missing/VOLUME       keeps a replica from starting on half a copy of its data
 //! private/listeners-PORT       what a replica left listening at its fixed port
 //! private/learned              what the next agent could not learn again at tasks' ports
 //! private/unsent/START         measurements that a server lacks, by the agent's start
@@ -25,7 +24,6 @@
 //! private/tasks/TASK/run       written by the keeper
 //! private/tasks/TASK/exit      filled in if the task outlived its keeper, or ended on a full disk
 //! private/tasks/TASK/overran   left by the keeper or its reaper if the task outlived its `timeout`
-//! private/tasks/TASK/vacated   written by the keeper when a launch with volumes has no process left
 //! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
 //! private/tasks/TASK/output.stage     a FIFO for what is on its way from there to the log
@@ -310,10 +308,6 @@ impl Folder {
 
     pub fn overran(&self, task: TaskId) -> PathBuf {
         self.task(task).join("overran")
-    }
-
-    pub fn vacated(&self, task: TaskId) -> PathBuf {
-        self.task(task).join("vacated")
     }
 
     pub fn output(&self, task: TaskId) -> PathBuf {

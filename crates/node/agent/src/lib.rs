@@ -31,6 +31,7 @@ mod logs;
 mod machine;
 mod metrics;
 mod options;
+mod origin;
 mod ports;
 mod predecessor;
 mod probe;

@@ -6,7 +6,7 @@ use std::{
     io::ErrorKind,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
@@ -15,7 +15,7 @@ use tailbound_isolation::{Isolation, TaskGroup, TaskKey};
 use tailbound_lifecycle::{Company, Exit, Memo, Overrun, Ports, Reached};
 use tailbound_model::{JobId, Memory, Millicores, Mono, Resources, Secret, TaskId};
 use tailbound_transport::clock;
-use tailbound_wire::{Assignment, Notice, VolumeId};
+use tailbound_wire::{Assignment, Notice, Seal, VolumeId};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
@@ -67,10 +67,6 @@ struct Tenant {
     is_running: bool,
     /// At its latest launch. They are unknown if that was an earlier agent's.
     strangers: Option<Strangers>,
-    /// Whether a launch may have opened its volumes, and what it left there is still to be noted.
-    has_open_volumes: bool,
-    /// Whether its latest launch was an earlier agent's.
-    is_inherited: bool,
 }
 
 /// Every task that has been launched on this host and not yet forgotten.
@@ -116,10 +112,7 @@ impl Residents {
             let (own, copy) = (Spent::load(&folder.spent(task)), spent_copy.take(task));
             let spent = std::cmp::max_by_key(copy, own, |it| it.total());
             let tenant = Tenant::new(record, group, claims);
-            residents.insert(
-                task,
-                Tenant { spent, has_open_volumes: true, is_inherited: true, ..tenant },
-            );
+            residents.insert(task, Tenant { spent, ..tenant });
         }
         let known = |key| residents.values().any(|resident| resident.group.key() == key);
         let strays = isolation.tasks().into_iter().filter(|key| !known(*key));
@@ -412,9 +405,8 @@ impl Residents {
         volumes: Option<Opened>,
     ) -> anyhow::Result<(Launch, Option<container::Image>)> {
         let resident = self.residents.get_mut(&task).context("the task has no record")?;
-        (resident.has_open_volumes, resident.is_inherited) = (true, false);
         resident.strangers = Some(Strangers::find(&self.folder, &resident.record.memo.assignment));
-        let volumes = volumes.map(|it| self.volumes.take(it)).unwrap_or_default();
+        let volumes = volumes.map(|it| self.volumes.take(task, it)).unwrap_or_default();
         let Record { memo, ports, .. } = &resident.record;
         let (assignment, attempt) = (memo.assignment.clone(), memo.attempt);
         let (template, ports) = (&assignment.template, ports.clone().unwrap_or_default());
@@ -443,6 +435,24 @@ impl Residents {
         mounts.extend(launch.delivery.secrets.clone());
         ensure!(image.is_some() || !launch.command.is_empty(), "the job has no command");
         Ok((launch, image.map(|name| container::Image { name, mounts, timeout, launch_over })))
+    }
+
+    /// Begins the last step before the launch of a task with volumes.
+    pub fn use_volumes(&mut self, task: TaskId) -> Option<oneshot::Receiver<anyhow::Result<()>>> {
+        let assignment = &self.residents.get(&task)?.record.memo.assignment;
+        self.volumes.begin_use((task, assignment))
+    }
+
+    /// That step has succeeded.
+    pub fn note_volumes_used(&mut self, task: TaskId) {
+        self.volumes.note_use(clock::now(), task);
+    }
+
+    /// Looks at the volumes in use, and gives the seals that the servers have yet to be told of.
+    pub fn tend_seals(&mut self, now: Mono) -> BTreeMap<VolumeId, Seal> {
+        let tasks = self.residents.iter().map(|(task, it)| (*task, &it.record.memo.assignment));
+        self.volumes.watch(now, tasks, |task| keeper::lives(&self.folder, task) == Some(true));
+        self.volumes.take_seals()
     }
 
     /// Call it before any task is stopped for this assignment.
@@ -483,7 +493,6 @@ impl Residents {
             if resident.record.memo.asked.is_some() {
                 self.guard.stopping(task);
             }
-            self.volumes.adopt(&resident.record.memo.assignment);
         }
     }
 
@@ -515,7 +524,6 @@ impl Residents {
     /// Removes the task's group if it is empty, and then tells whether it ran out of memory, and the CPU
     /// time that it took, unless an earlier agent removed the group.
     pub fn reap(&mut self, task: TaskId) -> Option<(bool, Option<Duration>)> {
-        let (has_successor, vacated) = (self.has_successor(task), self.vacated_unseen(task));
         let Some(resident) = self.residents.get_mut(&task) else { return Some((false, None)) };
         if !resident.group.is_empty().ok()?
             || self.volumes.is_writing(&resident.record.memo.assignment)
@@ -529,33 +537,14 @@ impl Residents {
         if std::mem::take(&mut resident.watched) {
             self.guard.exited(task);
         }
-        if std::mem::take(&mut resident.has_open_volumes) && !has_successor {
-            self.volumes.close(&resident.record.memo.assignment, vacated);
-        }
+        let Memo { assignment, asked, .. } = &resident.record.memo;
+        self.volumes.close(clock::now(), (task, assignment), asked.is_some());
         if self.volumes.is_writing(&resident.record.memo.assignment) {
             return None;
         }
         // This fails for a moment while the kernel lets go of a process, and is then tried again.
         resident.group.remove().ok()?;
         Some((out_of_memory, cpu))
-    }
-
-    /// Whether another task runs on its volumes, as one may if this one ended under an earlier agent.
-    fn has_successor(&self, task: TaskId) -> bool {
-        self.residents.get(&task).and_then(Tenant::volume).is_some_and(|own| {
-            let mut others = self.residents.iter().filter(|(id, _)| **id != task);
-            others.any(|(_, other)| other.watched && other.volume() == Some(own))
-        })
-    }
-
-    /// A time from which no task has run on its volumes, if it ended before this agent started.
-    fn vacated_unseen(&self, task: TaskId) -> Option<SystemTime> {
-        let own =
-            self.residents.get(&task).filter(|it| it.is_inherited && !it.has_run)?.volume()?;
-        let mut users = self.residents.iter().filter(|(_, it)| it.volume() == Some(own));
-        users.try_fold(SystemTime::UNIX_EPOCH, |latest, (task, _)| {
-            Some(latest.max(keeper::vacated_at(&self.folder, *task)?))
-        })
     }
 
     pub fn forget(&mut self, task: TaskId) {
@@ -604,10 +593,6 @@ impl Residents {
 }
 
 impl Tenant {
-    fn volume(&self) -> Option<&VolumeId> {
-        self.record.memo.assignment.volume.as_ref().map(|it| &it.id)
-    }
-
     fn note_listeners(&self, folder: &Folder, except: &Strangers) {
         if let Err(error) = leftovers::note(folder, &self.record.memo.assignment, except) {
             let task = self.group.key().task;
@@ -644,8 +629,6 @@ impl Tenant {
             has_run: false,
             is_running: false,
             strangers: None,
-            has_open_volumes: false,
-            is_inherited: false,
         }
     }
 

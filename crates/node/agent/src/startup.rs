@@ -26,6 +26,7 @@ use crate::{
     load_test::LoadTester,
     logs,
     machine::Machine,
+    origin::Origin,
     metrics::Metrics,
     ports, predecessor,
     probe::Prober,
@@ -102,6 +103,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let folder = find_folder(&options, &host, &cluster)?;
     predecessor::check_gone(&folder, &host, |it| it == cluster)?;
     let (_lock, earlier) = take_folder(&folder, &cluster).await?;
+    Origin::of(dir.path()).note(folder.root());
     let shutdown = signal(SignalKind::user_defined1())?;
     let records = Record::load_all(&folder)?;
     let mut place = Place::open(options.volume_dir.as_deref(), &host, &folder, dir.path())?;
@@ -111,7 +113,6 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let otlp = ports::claim_for_spans(in_use, options.ports)?;
     let isolation =
         set_up(&options, &folder, &mut place, earlier, (dir.path(), cluster.clone(), otlp.port))?;
-    let volumes = Volumes::new(place, &cluster);
 
     logs::mend_all(&folder);
     let launcher = launcher(&options, host).await?;
@@ -160,7 +161,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         isolation,
         guard.clone(),
         launcher,
-        (volumes, router, SpentCopy::load(dir.path(), &cluster)),
+        (Volumes::new(place, &cluster), router, SpentCopy::load(dir.path(), &cluster)),
     );
     let parts = Parts {
         folder,
@@ -232,6 +233,7 @@ fn check_no_twin(options: &Options, name: &HostName, token: &JoinToken) -> anyho
 fn find_folder(options: &Options, host: &HostName, cluster: &str) -> anyhow::Result<Folder> {
     let data_dir = &options.node.data_dir;
     let folder = Folder::find(options.task_dir.as_deref(), host, data_dir, Some(cluster))?;
+    Origin::of(data_dir).check(folder.root())?;
     if folder::load_if_any::<Setup>(&folder.setup())?.is_some_and(|it| it.cluster != cluster) {
         let saved = Markers::read(&folder).and_then(|it| it.add_to(data_dir));
         saved.context("cannot copy the markers of this host's volumes to its data folder")?;

@@ -77,6 +77,7 @@ enum Step {
     /// With the ports that are still to be tried.
     Opened(anyhow::Result<Opened>, Option<u16>),
     Pulled(anyhow::Result<Box<Launch>>),
+    Sealed(anyhow::Result<Box<Launch>>),
 }
 
 /// The host as the lifecycle sees it.
@@ -329,7 +330,19 @@ impl Supervisor {
             Step::Opened(volumes, untried) => {
                 self.prepare(task, attempt, volumes.map(Some), untried);
             }
-            Step::Pulled(launch) => self.launch(task, attempt, launch.map(|it| *it)),
+            Step::Pulled(launch) => {
+                match launch.is_ok().then(|| self.parts.residents.use_volumes(task)).flatten() {
+                    Some(sealed) => {
+                        let sealed = async { sealed.await?.and(launch) };
+                        self.begin_step(task, attempt, sealed.map(Step::Sealed));
+                    }
+                    None => self.launch(task, attempt, launch.map(|it| *it)),
+                }
+            }
+            Step::Sealed(launch) => {
+                let launch = launch.inspect(|_| self.parts.residents.note_volumes_used(task));
+                self.launch(task, attempt, launch.map(|it| *it));
+            }
         }
     }
 
@@ -414,6 +427,10 @@ impl Supervisor {
             self.parts.lifecycle.handle_disk_reserve();
         }
         self.parts.lifecycle.handle_file_limit(self.keeper.file_limit);
+        // These go first, so that the servers hear of no start or end before its seal.
+        for (id, seal) in self.parts.residents.tend_seals(clock::now()) {
+            self.parts.uplink.seal(id, seal);
+        }
         let mut again = true;
         while std::mem::take(&mut again) {
             let conditions = Measured(&self.parts.guard, &self.parts.folder, &self.parts.residents);

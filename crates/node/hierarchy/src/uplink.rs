@@ -201,6 +201,11 @@ impl Uplink {
         self.shared.change(|state| state.feed.push_strays(strays));
     }
 
+    /// Reports a seal that has been stored in its folder.
+    pub fn seal(&self, id: tailbound_wire::VolumeId, seal: tailbound_wire::Seal) {
+        self.shared.change(|state| state.feed.push_seal(id, seal));
+    }
+
     /// See [`HostFeed::handle_alive`].
     pub fn alive(&self, alive: BTreeMap<TaskId, Alive>) {
         if self.shared.state.lock().feed.handle_alive(alive) {

@@ -164,7 +164,7 @@ pub enum Command {
     /// Show, drain or forget a host
     #[command(subcommand)]
     Host(hosts::Command),
-    /// List, remove, abandon, move or resume replicas' volumes
+    /// List, remove, accept, abandon, move or resume replicas' volumes
     #[command(subcommand, alias = "volumes")]
     Volume(volumes::Command),
     /// List or remove servers

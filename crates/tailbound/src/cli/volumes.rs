@@ -43,6 +43,18 @@ pub enum Command {
         #[command(flatten)]
         writing: Writing,
     },
+    /// Let a replica start on files that differ from those that it left, as after you put a backup back
+    ///
+    /// First finish your changes, and stop any other copy of its host. Writes that the folder lacks are lost.
+    Accept {
+        /// The job
+        job: JobRef,
+        /// The replica, counted from 0
+        #[arg(long, value_name = "N")]
+        replica: u32,
+        #[command(flatten)]
+        writing: Writing,
+    },
     /// Let a replica start again with empty volumes, on any host. The old ones are kept as spare
     ///
     /// If its host is silent, first make sure that the machine is off: the replica may still be
@@ -120,22 +132,20 @@ impl Command {
                     return Ok(());
                 }
                 let committed = session.client.remove_volumes(job.as_str(), &removal).await?;
-                let which = match (copy, unused) {
-                    (Some(_), _) => "spare copy",
-                    (None, true) => "unused volumes",
-                    (None, false) => "volumes",
-                };
-                let whose = replica.map_or(job.to_string(), |n| format!("replica {n} of {job}"));
-                session.confirm(
-                    &committed,
-                    Text::styled(BOLD, format!("Removed the {which} of {whose}")),
-                );
+                session.confirm(&committed, Text::styled(BOLD, removed(&job, &removal)));
                 if !session.json {
                     print_table(&list.volumes);
                 }
                 if unused && list.volumes.iter().any(|it| it.source) {
                     session.remark("A source is deleted only once the replica has started on its copy. Keep its host until then.");
                 }
+            }
+            Self::Accept { job, replica, writing } => {
+                let session = writing.connect()?;
+                let committed = session.client.accept_volumes(job.as_str(), replica).await?;
+                let done =
+                    format!("Replica {replica} of {job} will start on what its folder holds");
+                session.confirm(&committed, Text::styled(BOLD, done));
             }
             Self::Abandon { job, replica, writing } => {
                 let session = writing.connect()?;
@@ -170,6 +180,16 @@ impl Command {
         }
         Ok(())
     }
+}
+
+fn removed(job: &JobRef, removal: &VolumeRemoval) -> String {
+    let which = match (removal.copy, removal.unused) {
+        (Some(_), _) => "spare copy",
+        (None, Some(_)) => "unused volumes",
+        (None, None) => "volumes",
+    };
+    let whose = removal.replica.map_or(job.to_string(), |n| format!("replica {n} of {job}"));
+    format!("Removed the {which} of {whose}")
 }
 
 fn is_named(removal: &VolumeRemoval, volume: &Volume) -> bool {

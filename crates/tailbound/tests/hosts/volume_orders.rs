@@ -227,6 +227,9 @@ async fn a_whole_copy_is_started_on_however_large_and_though_its_source_was_comp
         let (cluster, scratch) = start(2).await;
         let (first, hosts, parent) = with_many_files(&cluster, &scratch).await;
         (0..deleted).for_each(|number| fs::remove_file(format!("{first}/data/{number}")).unwrap());
+        if deleted > 0 {
+            order(&cluster, "volume accept db --replica 0");
+        }
         take_along(&cluster, &first, (hosts[1], &parent)).await;
         scratch.submit(&cluster, "db", WRITER, FIELDS).await;
         until_starts(&cluster, "db", 2).await;
@@ -235,17 +238,19 @@ async fn a_whole_copy_is_started_on_however_large_and_though_its_source_was_comp
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_copy_that_differs_from_its_source_needs_an_operators_word_whatever_its_notes_say() {
+async fn a_copy_that_differs_from_its_source_needs_an_operators_word_whatever_its_seal_says() {
     // Each is run in the copy, with the source in `$1`.
     let faults = [
-        "rm .made/data data/starts",
-        "rm -r .made $1/.made data/starts",
+        "rm .seal data/starts",
+        "rm .seal $1/.seal data/starts",
+        // A faithful copy of a source that has lost a file.
+        "rm data/starts $1/data/starts",
         "echo deleted since > data/stale",
         "echo 100 > data/balance && echo 250 > $1/data/balance",
         // Its source is a mount point without its disk.
         "mv $1/data $1/../away && mkdir $1/data && rm data/*",
         // As a copy that takes each file off its source leaves them, at the half.
-        "rm $1/.made/data && echo 1 > data/first && echo 2 > $1/data/last",
+        "rm $1/.seal && echo 1 > data/first && echo 2 > $1/data/last",
     ];
     for fault in faults {
         let (cluster, scratch) = start(2).await;
@@ -279,7 +284,7 @@ async fn an_operators_word_does_not_cover_a_volume_that_is_missing() {
     assert!(Command::new("sh").args(["-c", &script, "sh", &first]).status().unwrap().success());
     order(&cluster, &format!("volume move db --replica 0 --to {}", hosts[1]));
     scratch.submit(&cluster, "db", WRITER, &fields).await;
-    until_refused(&cluster, "/data is not the folder that the replica last ran on").await;
+    until_refused(&cluster, "on its old host its volumes are missing from").await;
     order(&cluster, &format!("volume move db --replica 0 --to {} --unverified", hosts[1]));
     until_refused(&cluster, "/data; mount their disk").await;
 }

@@ -62,12 +62,15 @@ impl Host {
         assert_eq!(fs::read_to_string(self.volume.join("rows")).unwrap().lines().count(), 2);
     }
 
-    async fn until_started_empty_if(&self, is_drained: bool) {
-        if is_drained {
-            eventually("its start", async || self.scratch.lines("starts").get(1).map(drop)).await;
-        } else {
-            self.until_told("are missing from").await;
-        }
+    fn accept(&self) {
+        run(self.cluster.command().args(["volume", "accept", "db", "--replica=0"]));
+    }
+
+    /// Ends every process at once, as a power cut does.
+    async fn crash(&mut self) {
+        self.cluster.kill("host-1").unwrap();
+        kill(keeper_of(&self.task)).await;
+        kill(self.task.pid.unwrap()).await;
     }
 
     fn stop(&self) {
@@ -214,7 +217,7 @@ async fn a_replica_does_not_start_on_a_bare_mount_point_and_does_once_its_data_i
     let away = host.scratch.path("away");
     fs::rename(&host.volume, &away).unwrap();
     fs::create_dir(&host.volume).unwrap();
-    host.refusal("are missing from").await;
+    host.refusal("may be missing from it").await;
     fs::rename(&away, &host.volume).unwrap();
     host.until_back_on_its_data().await;
 }
@@ -227,45 +230,30 @@ async fn a_replica_whose_data_was_missing_starts_on_a_copy_only_when_told_that_i
     host.refusal("are missing from").await;
     fs::create_dir_all(&host.volume).unwrap();
     fs::write(host.volume.join("first-file"), "").unwrap();
-    let reason = host.until_told("may still be on their way").await;
+    host.until_told("is an earlier copy").await;
     run(Command::new("cp").arg("-aT").args([&backup, folder]));
-    fs::remove_file(reason.rsplit_once("delete ").unwrap().1).unwrap();
+    host.accept();
     host.until_back_on_its_data().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replica_goes_on_waiting_for_that_word_after_the_task_folder_is_emptied() {
+async fn a_replica_goes_on_waiting_for_that_word_after_its_host_loses_both_its_folders() {
     let mut host = Host::start().await;
-    let (folder, backup) = (host.volume.parent().unwrap(), host.scratch.path("backup"));
-    fs::rename(folder, &backup).unwrap();
-    host.refusal("are missing from").await;
+    host.crash().await;
+    let (rows, backup) = (host.volume.join("rows"), host.scratch.path("backup"));
+    fs::rename(&rows, &backup).unwrap();
+    host.cluster.restart("host-1").unwrap();
+    host.until_told("has been emptied").await;
     host.cluster.kill("host-1").unwrap();
     let mut teardown = host.cluster.command();
     teardown.args(["agent-teardown", "--name=host-1", "--task-dir"]).arg(host.scratch.path("task"));
     run(teardown.arg("--data-dir").arg(&host.cluster.node("host-1").data_dir));
-    run(Command::new("cp").arg("-aT").args([&backup, folder]));
-    host.cluster.restart("host-1").unwrap();
-    let reason = host.until_told("may still be on their way").await;
-    fs::remove_file(reason.rsplit_once("delete ").unwrap().1).unwrap();
-    host.until_back_on_its_data().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_wait_that_an_earlier_release_began_gets_its_copy_in_the_data_folder() {
-    let mut host = Host::start().await;
-    let folder = host.volume.parent().unwrap();
-    fs::rename(folder, host.scratch.path("backup")).unwrap();
-    host.refusal("are missing from").await;
-    // As in an upgrade, a new agent finds the wait. It has no backoff to sit out.
-    host.cluster.kill("host-1").unwrap();
-    fs::create_dir_all(&host.volume).unwrap();
-    fs::write(host.volume.join("first-file"), "").unwrap();
-    let copy =
-        host.cluster.node("host-1").data_dir.join("missing").join(folder.file_name().unwrap());
-    fs::remove_file(&copy).unwrap();
+    host.cluster.wipe("host-1").unwrap();
+    fs::rename(&backup, &rows).unwrap();
     host.cluster.restart("host-1").unwrap();
     host.until_told("may still be on their way").await;
-    assert!(copy.exists());
+    host.accept();
+    host.until_back_on_its_data().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -280,6 +268,8 @@ async fn a_new_authority_keeps_a_wait_and_the_note_of_a_disk_that_is_away() {
         fs::rename(folder, host.scratch.path("backup")).unwrap();
         host.refusal("are missing from").await;
         host.cluster.kill("host-1").unwrap();
+        // As release 0.5 left it.
+        tailbound_transport::write_private(&note.with_file_name(&wait), b"").unwrap();
         let away = serde_json::json!({"parent": folder.parent(), "mount_point": host.scratch.path("volume")});
         fs::write(note, away.to_string()).unwrap();
         let data = if has_new_folder { host.scratch.path("new") } else { old };
@@ -374,7 +364,7 @@ async fn a_replica_does_not_start_on_an_empty_disk_that_hides_its_files() {
     }
     let host = Host::start().await;
     let mounted = Mounted::new(&host.scratch.path("disk"), &host.volume);
-    host.refusal("are missing from").await;
+    host.refusal("may be missing from it").await;
     drop(mounted);
     host.until_back_on_its_data().await;
 }
@@ -382,14 +372,15 @@ async fn a_replica_does_not_start_on_an_empty_disk_that_hides_its_files() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_whose_files_were_deleted_while_it_was_stopped_waits_until_all_are_back() {
     let host = Host::start().await;
+    fs::write(host.volume.join("other"), "").unwrap();
+    let refused = host.cluster.command().args(["volume", "accept", "db", "--replica=0"]).output();
+    assert_eq!(refused.unwrap().status.code(), Some(1));
     host.stop();
     let (rows, backup) = (host.volume.join("rows"), host.scratch.path("backup"));
     fs::rename(&rows, &backup).unwrap();
     host.apply().await;
-    host.until_told("are missing from").await;
+    host.until_told("the replica left 2 files").await;
     fs::rename(&backup, &rows).unwrap();
-    let reason = host.until_told("may still be on their way").await;
-    fs::remove_file(reason.rsplit_once("delete ").unwrap().1).unwrap();
     host.until_back_on_its_data().await;
 }
 
@@ -412,57 +403,40 @@ async fn files_are_missed_though_no_agent_saw_their_last_task_end() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn files_that_were_deleted_between_a_reboot_and_the_agents_start_are_missed() {
-    for is_drained_before in [false, true] {
-        let mut host = Host::start().await;
-        let run = format!("../../private/tasks/{}/run", host.task.id);
-        let run = work_folder(&host.task).join(run);
-        host.cluster.kill("host-1").unwrap();
-        kill(keeper_of(&host.task)).await;
-        kill(host.task.pid.unwrap()).await;
-        // Its process now seems to be of another boot.
-        let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap();
-        let mut stored = fs::read(&run).unwrap();
-        let at = stored.windows(boot.len()).position(|it| it == boot).unwrap();
-        stored[at] = b'x';
-        fs::write(run, stored).unwrap();
-        fs::remove_file(host.volume.join("rows")).unwrap();
-        if is_drained_before {
-            fs::File::open(&host.volume).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        }
-        host.cluster.restart("host-1").unwrap();
-        host.until_started_empty_if(is_drained_before).await;
-    }
+async fn a_replica_waits_on_a_disk_that_has_gone_back_and_not_after_a_plain_crash() {
+    let mut host = Host::start().await;
+    let (folder, snapshot) = (host.volume.parent().unwrap().to_owned(), host.scratch.path("then"));
+    run(Command::new("cp").arg("-a").args([&folder, &snapshot]));
+    host.crash().await;
+    host.cluster.restart("host-1").unwrap();
+    host.until_back_on_its_data().await;
+    host.task = task_where(&host.cluster, "db", |it| it.ready && it.pid != host.task.pid).await;
+
+    host.crash().await;
+    run(Command::new("cp").arg("-aT").args([&snapshot, &folder]));
+    fs::write(host.scratch.path("starts"), "once\n").unwrap();
+    host.cluster.restart("host-1").unwrap();
+    host.until_told("is an earlier copy").await;
+    host.accept();
+    host.until_back_on_its_data().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn files_that_were_deleted_while_no_agent_ran_are_missed_unless_their_task_still_did() {
-    // Only a cgroup shows that the task had no process left.
-    for is_drained_before in [false, true].into_iter().filter(|it| *it || is_root()) {
-        let mut host = Host::start().await;
-        let (keeper, rows) = (keeper_of(&host.task), host.volume.join("rows"));
-        host.cluster.kill("host-1").unwrap();
-        if is_drained_before {
-            fs::remove_file(&rows).unwrap();
-        }
-        kill(host.task.pid.unwrap()).await;
-        // It leaves once it has written down its last task's end.
-        until_dead(keeper).await;
-        if !is_drained_before {
-            fs::remove_file(&rows).unwrap();
-            // The kernel's own stamp could share a tick with the keeper's.
-            fs::File::open(&host.volume)
-                .unwrap()
-                .set_modified(std::time::SystemTime::now())
-                .unwrap();
-        }
-        host.cluster.restart("host-1").unwrap();
-        host.until_started_empty_if(is_drained_before).await;
-    }
+async fn files_that_were_deleted_while_no_agent_ran_are_missed() {
+    let mut host = Host::start().await;
+    let keeper = keeper_of(&host.task);
+    host.cluster.kill("host-1").unwrap();
+    kill(host.task.pid.unwrap()).await;
+    // It leaves once it has written down its last task's end.
+    until_dead(keeper).await;
+    fs::remove_file(host.volume.join("rows")).unwrap();
+    fs::File::open(&host.volume).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    host.cluster.restart("host-1").unwrap();
+    host.until_told("has been emptied").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_mark_that_a_dying_agent_still_writes_does_not_land_under_the_next_task() {
+async fn no_task_starts_while_a_dying_agent_may_still_write_a_seal() {
     let host = Host::start().await;
     let writer = fs::File::open(host.volume.parent().unwrap()).unwrap();
     writer.lock().unwrap();
@@ -470,11 +444,9 @@ async fn a_mark_that_a_dying_agent_still_writes_does_not_land_under_the_next_tas
     for job in ["one", "two", "three"] {
         settle(&host.cluster, "host-1", job).await;
     }
-    let mark = host.volume.with_file_name(".made/data.left");
-    fs::File::create_new(&mark).unwrap();
+    assert_eq!(host.scratch.lines("starts").len(), 1);
     writer.unlock().unwrap();
     host.until_back_on_its_data().await;
-    assert!(!mark.exists());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -587,7 +559,7 @@ async fn a_replica_that_has_lost_its_task_folder_is_killed_before_it_starts_agai
 async fn a_volume_disk_that_stalls_at_a_replicas_end_holds_up_no_other_job() {
     let host = Host::start().await;
     // Opening it blocks, as on a frozen disk.
-    run(Command::new("mkfifo").arg(host.volume.with_file_name(".made/data.left")));
+    run(Command::new("mkfifo").arg(host.volume.with_file_name(".seal.new")));
     kill(host.task.pid.unwrap()).await;
     host.scratch.submit(&host.cluster, "other", "exec sleep 999", "class = 'reserved'").await;
     ready_task(&host.cluster, "other").await;
@@ -627,9 +599,9 @@ async fn a_daemon_whose_parent_has_exited_is_killed_before_its_replica_starts_in
 #[tokio::test(flavor = "multi_thread")]
 async fn a_clone_of_a_host_that_is_down_serves_its_copy_only_on_an_operators_word() {
     let mut host = Host::start().await;
-    host.cluster.kill("host-1").unwrap();
-    kill(host.task.pid.unwrap()).await;
+    host.crash().await;
     let data = host.cluster.node("host-1").data_dir.clone();
+    fs::rename(host.scratch.path("task"), host.scratch.path("lost")).unwrap();
     for folder in [&data, &host.scratch.path("volume")] {
         let copy = folder.with_extension("copy");
         run(Command::new("cp").arg("-a").args([folder, &copy]));
@@ -637,10 +609,12 @@ async fn a_clone_of_a_host_that_is_down_serves_its_copy_only_on_an_operators_wor
         rustix::fs::renameat_with(here, folder, here, &copy, swap).unwrap();
     }
     host.cluster.restart("host-1").unwrap();
-    let is_refused = || host.cluster.log("host-1").contains("the original may have later data");
+    let is_refused = || host.cluster.log("host-1").contains("the original may still run");
     eventually("the clone's refusal", async || is_refused().then_some(())).await;
 
     fs::remove_file(data.join("tls/origin")).unwrap();
     host.cluster.restart("host-1").unwrap();
+    host.until_told("is not the folder that the replica last ran on").await;
+    host.accept();
     host.until_back_on_its_data().await;
 }

@@ -271,6 +271,7 @@ async fn assert_outlasts_a_power_cut(put_back: impl FnOnce(&Path, &Path)) {
     task_where(&cluster, "db", |it| it.id == task.id && it.state == TaskState::Stopped).await;
     fs::write(volume.join("rows"), "confirmed").unwrap();
     put_back(&volume, &disk.root.join("away"));
+    cluster.client().accept_volumes("db", 0).await.unwrap();
     let (_, task) = start(&cluster, 1).await;
 
     cluster.kill("host-1").unwrap();

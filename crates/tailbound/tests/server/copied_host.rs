@@ -30,6 +30,8 @@ async fn a_copy_of_a_running_host_takes_no_part_but_a_rebooted_host_does() {
     assert!(
         Command::new("cp").arg("-a").args([&host.data_dir, &folder]).status().unwrap().success()
     );
+    // Otherwise it would know by itself, as a copy of a whole disk may not.
+    fs::remove_file(folder.join("tls/origin")).unwrap();
     fs::create_dir(&volumes).unwrap();
     let command = |name| {
         let mut command = Command::new(common::PROGRAM);

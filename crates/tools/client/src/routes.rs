@@ -403,6 +403,12 @@ impl Client {
         self.write(Method::POST, &["volumes", job, "abandon"], |request| request.json(&body)).await
     }
 
+    /// Lets a replica start on whatever its folder holds.
+    pub async fn accept_volumes(&self, job: &str, replica: u32) -> Result<Committed, Error> {
+        let body = tailbound_api::VolumeAcceptance { replica };
+        self.write(Method::POST, &["volumes", job, "accept"], |request| request.json(&body)).await
+    }
+
     /// Runs a replica on the host to which its folder was copied.
     pub async fn move_volumes(&self, job: &str, order: &VolumeMove) -> Result<Committed, Error> {
         self.write(Method::POST, &["volumes", job, "move"], |request| request.json(order)).await

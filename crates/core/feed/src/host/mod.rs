@@ -207,6 +207,11 @@ impl HostFeed {
         self.reports.push_cpu_time(time);
     }
 
+    /// Replaces any unconfirmed seal of the same folder.
+    pub fn push_seal(&mut self, id: tailbound_wire::VolumeId, seal: tailbound_wire::Seal) {
+        self.reports.push_seal(id, seal);
+    }
+
     /// Replaces any unconfirmed count of the tasks that the assignment does not name.
     pub fn push_strays(&mut self, strays: Strays) {
         self.reports.push_strays(strays);

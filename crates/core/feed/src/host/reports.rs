@@ -6,7 +6,7 @@ use std::{
 };
 
 use tailbound_model::{Mono, TaskId};
-use tailbound_wire::{CpuTime, Hello, Notice, Report, Strays, TaskStatus};
+use tailbound_wire::{CpuTime, Hello, Notice, Report, Seal, Strays, TaskStatus, VolumeId};
 
 /// Far above a commit's usual time. A change of leader or relay does not wait for it.
 const RESEND_AFTER: Duration = Duration::from_secs(1);
@@ -23,6 +23,7 @@ pub(super) struct Reports {
     notices: VecDeque<(u64, Notice)>,
     strays: Option<(u64, Strays)>,
     cpu_times: BTreeMap<(TaskId, u32), (u64, CpuTime)>,
+    seals: BTreeMap<VolumeId, (u64, Seal)>,
     last_sequence: u64,
     changed: bool,
     resend_at: Mono,
@@ -36,6 +37,11 @@ impl Reports {
 
     pub fn push_cpu_time(&mut self, time: CpuTime) {
         self.cpu_times.insert((time.task, time.launch), (self.last_sequence + 1, time));
+        self.changed = true;
+    }
+
+    pub fn push_seal(&mut self, id: VolumeId, seal: Seal) {
+        self.seals.insert(id, (self.last_sequence + 1, seal));
         self.changed = true;
     }
 
@@ -57,6 +63,7 @@ impl Reports {
         self.tasks.retain(|_, (first, _)| *first > sequence);
         self.notices.retain(|(first, _)| *first > sequence);
         self.cpu_times.retain(|_, (first, _)| *first > sequence);
+        self.seals.retain(|_, (first, _)| *first > sequence);
         self.strays.take_if(|(first, _)| *first <= sequence);
         if sequence == self.last_sequence {
             self.hurry();
@@ -78,6 +85,7 @@ impl Reports {
         let is_empty = self.tasks.is_empty()
             && self.notices.is_empty()
             && self.strays.is_none()
+            && self.seals.is_empty()
             && self.cpu_times.is_empty();
         if now < self.resend_at || is_empty {
             return None;
@@ -92,6 +100,7 @@ impl Reports {
             tasks: self.tasks.values().map(|(_, status)| status.clone()).collect(),
             notices: self.notices.iter().cloned().collect(),
             cpu_times: self.cpu_times.values().map(|(_, time)| *time).collect(),
+            seals: self.seals.iter().map(|(id, (_, seal))| (id.clone(), seal.clone())).collect(),
             strays: self.strays.map(|(_, strays)| strays),
         })
     }

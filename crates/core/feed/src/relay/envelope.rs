@@ -65,7 +65,7 @@ mod tests {
         let (host, incarnation): (HostName, _) = ("h".parse().unwrap(), Incarnation(7));
         let from = |message| Up::Host(host.clone(), incarnation, message);
         let digest = Arc::new(Digest::idle(host.clone(), incarnation, Version::default()));
-        let (tasks, notices, strays, cpu_times) = Default::default();
+        let (tasks, notices, strays, cpu_times, seals) = Default::default();
         let report = Report {
             host: host.clone(),
             incarnation,
@@ -74,6 +74,7 @@ mod tests {
             notices,
             strays,
             cpu_times,
+            seals,
         };
         for (up, passes) in [
             (from(FromHost::Digest { sequence: 1, echoes: Vec::new(), digest }), true),

@@ -27,6 +27,7 @@ impl Ledger {
             let evidence = self.with_mentions(id, &notice.evidence);
             self.notice(&report.host, &Notice { evidence, ..notice.clone() });
         }
+        report.seals.iter().for_each(|seal| self.take_seal(id, seal));
         report.cpu_times.iter().for_each(|time| self.count_cpu_time(id, time));
         for status in &report.tasks {
             let mut status = status.clone();

@@ -1,7 +1,7 @@
 //! Operators' orders about volumes.
 
 use tailbound_model::{HostName, JobKey};
-use tailbound_wire::{Source, VolumeId};
+use tailbound_wire::{Phase, Source, VolumeId};
 
 use super::volumes::no_volumes;
 use crate::{
@@ -32,7 +32,25 @@ impl Ledger {
             VolumeOrder::Move { replica, to, serial, unverified } => {
                 self.move_volumes((job, *replica), to, *serial, *unverified)
             }
+            VolumeOrder::Accept { replica } => self.accept_volumes(job, *replica),
         }
+    }
+
+    /// The word of an operator whose replica runs would be used up only by some later loss.
+    fn accept_volumes(&mut self, job: &JobKey, replica: u32) -> Result<(), Refusal> {
+        let home = self.volumes.home(job, replica).cloned();
+        let mut home = home.ok_or_else(|| no_volumes(job, Some(replica)))?;
+        if self.users_of(&home).any(|task| matches!(task.phase, Some(Phase::Running { .. }))) {
+            return Err(Refusal::InUse(format!(
+                "replica {replica} of {job} was last known to run on {}, so it waits for nothing; to \
+                 change its files, run `tailbound stop {job} --wait` first",
+                self.host(home.host).name()
+            )));
+        }
+        home.evidence.accepted = Some(self.version);
+        self.record_volume(&home, "were accepted as they are");
+        self.update(home);
+        Ok(())
     }
 
     /// A process that a restore made the ledger forget has its volumes as much as a task has. On a
@@ -41,6 +59,7 @@ impl Ledger {
         let (replica, vouches) = match order {
             VolumeOrder::Remove { replica, .. } => (*replica, false),
             VolumeOrder::RemoveSpare { replica, .. } => (Some(*replica), false),
+            VolumeOrder::Accept { replica } => (Some(*replica), false),
             VolumeOrder::Abandon { replica } | VolumeOrder::Move { replica, .. } => {
                 (Some(*replica), true)
             }
@@ -237,7 +256,7 @@ impl Ledger {
             true => (CopyState::Unconfirmed(Some(arrival)), chosen.used_in),
             false => (CopyState::Arriving(arrival), last_used_in),
         };
-        let moved = Volume { id, host, on_disk, state, used_in, ..chosen };
+        let moved = Volume { id, host, on_disk, state, used_in, ..chosen.unaccepted() };
         self.record_volume(
             &moved,
             if unverified { "were moved here, unverified" } else { "were moved here" },

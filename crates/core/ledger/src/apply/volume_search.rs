@@ -85,7 +85,15 @@ impl Ledger {
         }
         let used_in = last_use(held, id);
         let (id, names, on_disk) = (id.clone(), Vec::new(), OnDisk::Made);
-        let volume = Volume { id, host, names, on_disk, state: CopyState::Spare, used_in };
+        let volume = Volume {
+            id,
+            host,
+            names,
+            on_disk,
+            state: CopyState::Spare,
+            used_in,
+            evidence: Default::default(),
+        };
         self.record_volume(&volume, "were found");
         self.volumes.put(volume);
         true

@@ -1,7 +1,7 @@
 //! The rule that binds a replica to its volumes, and the steps that orders and reports share.
 
 use tailbound_model::{JobId, JobKey, JobSpec, TaskId, TaskState};
-use tailbound_wire::{ReadOrder, Source, VolumeId};
+use tailbound_wire::{Evidence, ReadOrder, Seal, Source, VolumeId};
 
 use crate::{
     Afterwards, Conflict, Event, EventKind, Host, HostId, Intent, Job, Ledger, Refusal, Standing,
@@ -57,7 +57,15 @@ impl Ledger {
             let id = self.next_volume_id(&name, task.index);
             let (names, on_disk, state) = (Vec::new(), OnDisk::Unmade, CopyState::Current);
             let used_in = self.volumes.last_used_in(&name, task.index);
-            let volume = Volume { id, host: task.host, names, on_disk, state, used_in };
+            let volume = Volume {
+                id,
+                host: task.host,
+                names,
+                on_disk,
+                state,
+                used_in,
+                evidence: Evidence::default(),
+            };
             self.record_volume(&volume, "were created");
             volume
         });
@@ -98,12 +106,23 @@ impl Ledger {
     pub(super) fn note_volumes_used(&mut self, task: &Task) {
         let id = self.jobs[&task.job].volume_of(task);
         let Some(volume) = id.and_then(|id| self.volumes.get(&id, task.host)) else { return };
-        let mut used = Volume { on_disk: OnDisk::Made, ..volume.clone() };
+        let mut used = Volume { on_disk: OnDisk::Made, ..volume.unaccepted() };
         if used.is_arriving() {
             self.release_source(&used, true);
             used = used.with_arrival(None);
         }
         self.update(used);
+    }
+
+    /// Keeps the later seal. The agent that sent it remembers it, so only the next one need be told.
+    pub(super) fn take_seal(&mut self, host: HostId, (id, seal): &(VolumeId, Seal)) {
+        let Some(volume) = self.volumes.get(id, host) else { return };
+        let Evidence { seal: known, accepted } = &volume.evidence;
+        if known.as_ref().is_none_or(|known| known.rank() < seal.rank()) {
+            let accepted = accepted.filter(|it| *it > seal.accepted);
+            let evidence = Evidence { seal: Some(seal.clone().into()), accepted };
+            self.volumes.put(Volume { evidence, ..volume.clone() });
+        }
     }
 
     /// Passes what `host` has read for the move's last `order` on to the host of the copy.

@@ -526,8 +526,14 @@ fn restored_servers_hear_again_of_an_end_that_only_the_old_ones_confirmed() {
 
 fn with_volume(held: bool) -> TaskAssignment {
     let id = "job.0.7".parse().unwrap();
-    let volume =
-        Some(VolumeUse { id, must_exist: true, moved_from: Vec::new(), held, source: None });
+    let volume = Some(VolumeUse {
+        id,
+        must_exist: true,
+        moved_from: Vec::new(),
+        held,
+        source: None,
+        evidence: Default::default(),
+    });
     TaskAssignment { volume, ..task(Class::Reserved, false) }
 }
 

@@ -188,6 +188,7 @@ fn a_host_that_a_replica_is_leaving_is_not_said_to_be_drained() {
         notices: Vec::new(),
         strays: None,
         cpu_times: Vec::new(),
+        seals: Vec::new(),
     })));
     world.silent.insert("h1".into());
     world.run(7);

@@ -22,6 +22,7 @@ pub fn tell(world: &mut World, task: &Task, ready: bool, restarts: u32) {
         notices: Vec::new(),
         strays: None,
         cpu_times: Vec::new(),
+        seals: Vec::new(),
     })));
 }
 
@@ -499,6 +500,7 @@ fn replicas_spread_again_after_a_reboot_too_short_for_a_host_to_be_lost() {
         notices: Vec::new(),
         strays: None,
         cpu_times: Vec::new(),
+        seals: Vec::new(),
     })));
     world.silent.insert("h1".into());
     world.run(7);

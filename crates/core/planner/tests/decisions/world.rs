@@ -627,6 +627,7 @@ pub fn blank_report(host: &Host) -> Report {
         notices: Vec::new(),
         strays: None,
         cpu_times: Vec::new(),
+        seals: Vec::new(),
     }
 }
 

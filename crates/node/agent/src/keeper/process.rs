@@ -51,11 +51,6 @@ impl Identity {
         }
     }
 
-    /// Whether it is known to have run before the machine last started.
-    pub fn is_of_an_earlier_boot(&self) -> bool {
-        fs::read_to_string(crate::unsent::BOOT_ID).is_ok_and(|boot| boot != self.boot)
-    }
-
     /// The process, if it is known to exist.
     pub fn open(&self) -> Option<OwnedFd> {
         self.try_open().ok()?

@@ -6,7 +6,7 @@ use std::{
     io,
     os::fd::OwnedFd,
     rc::{Rc, Weak},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use rustix::process::Pid;
@@ -33,7 +33,7 @@ use super::{
     spawn, stage,
 };
 use crate::{
-    brand::{Brand, has_cgroups},
+    brand::Brand,
     delivery,
     folder::{self, Folder},
     logs::Writer,
@@ -389,28 +389,10 @@ impl Runs {
             self.0.aftermaths.borrow_mut().insert(task, Aftermath { written, started, full });
             self.tell(Update::Ended(task, Aftermath { written, started, full }));
         }
-        self.note_if_vacated(task, attempt);
         let exit = if reason.is_empty() { exit } else { Exit::NotStarted(reason) };
         self.update(task, attempt, RunState::Exited(exit));
         drop(zombie);
         self.release_mounts(task, attempt).await;
-    }
-
-    /// Notes that a launch with volumes has no process left, for an agent that is away. Only a cgroup
-    /// can tell, since a daemon leaves its task's session.
-    fn note_if_vacated(&self, task: TaskId, attempt: u32) {
-        let Shared { folder, isolation, .. } = &*self.0;
-        if has_cgroups(isolation)
-            && let Ok(Some(Record { memo, .. })) = Record::load(&folder.record(task))
-            && memo.assignment.volume.is_some()
-            && isolation
-                .task(crate::launch::key(task, &memo.assignment))
-                .is_empty()
-                .unwrap_or(false)
-            && let Err(error) = std::fs::write(folder.vacated(task), attempt.to_string())
-        {
-            tracing::warn!(%task, %error, "cannot note when a task left its volumes");
-        }
     }
 
     /// Notes a task that is alive after its `timeout`, for an agent that is away until it has ended.
@@ -503,18 +485,6 @@ pub fn launched(folder: &Folder, task: TaskId) -> Option<Launched> {
 /// Whether the main process of the task's latest launch lives now, if a keeper wrote it down.
 pub fn lives(folder: &Folder, task: TaskId) -> Option<bool> {
     Some(!launched(folder, task)?.process.has_ended())
-}
-
-/// A time from which the task's latest launch is known to have had no process.
-pub fn vacated_at(folder: &Folder, task: TaskId) -> Option<SystemTime> {
-    let Stored { run, process, .. } = folder::load(&folder.run(task)).ok()?;
-    if process?.is_of_an_earlier_boot() {
-        let up = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
-        return SystemTime::now().checked_sub(up.try_into().ok()?);
-    }
-    let note = folder.vacated(task);
-    std::fs::read_to_string(&note).ok().filter(|it| *it == run.attempt.to_string())?;
-    note.metadata().ok()?.modified().ok()
 }
 
 /// The main processes whose ends no keeper has written down.

@@ -1,4 +1,4 @@
-//! Reads a volume whole: to checksum it, or to sync it.
+//! Reads a volume whole: to list it, to checksum it, or to sync it.
 
 use std::{
     fs::{self, File},
@@ -8,19 +8,20 @@ use std::{
         fs::{MetadataExt, OpenOptionsExt},
     },
     path::Path,
+    time::UNIX_EPOCH,
 };
 
 use ring::digest::{Context, SHA256};
-use tailbound_wire::Checksum;
+use tailbound_wire::{Checksum, FolderId, Listing};
 use tokio_util::sync::CancellationToken;
-use walkdir::{DirEntry, WalkDir};
+use walkdir::{DirEntry, FilterEntry, WalkDir};
 
 /// Each file's sync may flush the disk's cache, so past this many one sync of the disk is quicker.
 /// A new PostgreSQL has half as many.
 const MOST_SYNCED_SINGLY: usize = 2000;
 
 /// The volume's root and all that lies in it, but for the folder that every new file system has.
-fn walk(tree: WalkDir) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
+fn walk(tree: WalkDir) -> FilterEntry<walkdir::IntoIter, fn(&DirEntry) -> bool> {
     tree.into_iter().filter_entry(|it| it.depth() != 1 || it.file_name() != "lost+found")
 }
 
@@ -29,6 +30,48 @@ fn open(path: &Path) -> io::Result<File> {
     let file =
         File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path);
     file.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+}
+
+pub fn folder_id(folder: &Path) -> io::Result<FolderId> {
+    /// The types of overlay and FUSE, which may number their folders anew at each mount.
+    const RENUMBERING: [rustix::fs::FsWord; 2] = [0x794c_7630, 0x6573_5546];
+    let (facts, disk) = (folder.metadata()?, rustix::fs::statfs(folder)?);
+    let born = facts.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let inode = (!RENUMBERING.contains(&disk.f_type)).then_some(facts.ino());
+    Ok(FolderId { born: born.filter(|it| !it.is_zero()), inode })
+}
+
+/// Lists a volume, unless it has more than `most` entries or some cannot be read. This opens no file, and
+/// takes no more memory for a larger volume.
+///
+/// Of a mount inside the volume only its presence counts: it may be a share that others write to.
+pub fn list(volume: &Path, most: usize) -> Option<Listing> {
+    let (mut listing, mut left) = (Listing::default(), most.checked_sub(1)?);
+    let mut entries = walk(WalkDir::new(volume).min_depth(1));
+    while let Some(entry) = entries.next() {
+        left = left.checked_sub(1)?;
+        let (entry, mut facts) = (entry.ok()?, Context::new(&SHA256));
+        let kind = entry.file_type();
+        let is_mount = kind.is_dir() && crate::tree::is_mount_point(entry.path()).ok()?;
+        facts.update(entry.path().strip_prefix(volume).ok()?.as_os_str().as_bytes());
+        facts.update(&[0, kind.is_dir().into(), is_mount.into()]);
+        if is_mount {
+            entries.skip_current_dir();
+        } else if kind.is_file() {
+            let found = entry.metadata().ok()?;
+            for number in [found.len(), found.mtime() as u64, found.mtime_nsec() as u64] {
+                facts.update(&number.to_be_bytes());
+            }
+            listing.files += 1;
+            listing.bytes = listing.bytes.saturating_add(found.len());
+        } else if !(kind.is_dir() || kind.is_symlink()) {
+            continue;
+        }
+        // A sum needs no order.
+        let digest = u64::from_be_bytes(*facts.finish().as_ref().first_chunk()?);
+        listing.digest = listing.digest.wrapping_add(digest);
+    }
+    Some(listing)
 }
 
 /// The SHA-256 of every path, type, permission, link target and byte in a volume.

@@ -13,7 +13,7 @@ use tailbound_transport::write_private;
 use super::disks::Mounts;
 use crate::folder::Folder;
 
-/// Has a file for each replica that waits to be told that its data is whole.
+/// Has a file for each replica whose data release 0.5 found missing.
 pub const MISSING: &str = "missing";
 /// Holds a [`LastSeen`].
 pub const DISK: &str = "volume-disk";

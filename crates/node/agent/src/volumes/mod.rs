@@ -4,8 +4,7 @@
 //! .tasks                         the task folder whose tasks use them
 //! .groups                        where those tasks' cgroups are
 //! JOB.REPLICA.SERIAL/NAME/       one volume, which the job's user owns
-//! JOB.REPLICA.SERIAL/.made/NAME  what that was when a task last started on it
-//! JOB.REPLICA.SERIAL/.made/NAME.left  exists if that task has ended, and left files there
+//! JOB.REPLICA.SERIAL/.seal       what the host last knew of those, which the ledger has too
 //! JOB.REPLICA.SERIAL/.cluster    which cluster last ran a task on them
 //! JOB.REPLICA.SERIAL/.epoch      in which epoch it did, if it had been restored by then
 //! JOB.REPLICA.SERIAL/.arrived    the folder's own name, once the copy that a move made was accepted
@@ -15,32 +14,36 @@ mod contents;
 mod disks;
 mod epoch;
 mod markers;
+mod notes;
 mod opening;
-mod origin;
 mod place;
 mod replica;
+mod seals;
 mod sources;
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
+pub use contents::folder_id;
 use futures::FutureExt;
 pub use markers::Markers;
 use opening::Opening;
-pub use place::{Place, check_unused, default_parent, last_user, pass_claim};
+pub use place::{Place, check_unused, default_parent, last_user, pass_claim, write_or_warn};
 use replica::Replica;
+use seals::Seals;
 use sources::Sources;
 use tailbound_lifecycle::{RemovalStep, Removals};
-use tailbound_model::Mono;
+use tailbound_model::{Mono, TaskId};
 use tailbound_wire::{
-    Assignment, Checksums, Desired, Holdings, Notice, NoticeKind, Source, TaskAssignment, VolumeId,
-    VolumeUse,
+    Assignment, Checksums, Desired, Holdings, Notice, NoticeKind, Seal, Source, TaskAssignment,
+    VolumeId, VolumeUse,
 };
 use tokio::{sync::oneshot, task::JoinHandle};
 use tokio_util::sync::CancellationToken;
@@ -50,14 +53,14 @@ use crate::tree;
 const CLUSTER: &str = ".cluster";
 /// An order that still stands after this is carried out, and reported, once more.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
-/// How often a place that cannot be used is looked at again.
+/// How often a volume in use is looked at, and a place that cannot be used.
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
+/// What has changed in a volume is its task's doing only if that was seen to live this recently.
+const WATCHED: Duration = LOOK_AGAIN.saturating_mul(3);
 
-/// A replica's folder, read and synced for a launch while the supervisor went on.
+/// A replica's folder, read for a launch while the supervisor went on.
 pub struct Survey {
     folder: PathBuf,
-    /// Whether its data was known to be missing when that began.
-    was_awaited: bool,
     /// Empty unless it is the copy that a move made.
     checksums: Checksums,
 }
@@ -65,10 +68,9 @@ pub struct Survey {
 /// A task's volumes, ready for its launch.
 pub struct Opened {
     paths: Vec<(String, PathBuf)>,
-    id: VolumeId,
+    replica: Replica,
     /// Whether the servers must be told of the folder.
     is_news: bool,
-    taken: oneshot::Sender<()>,
 }
 
 /// One host's volumes.
@@ -95,6 +97,15 @@ pub struct Volumes {
     next_look: Mono,
     sources: Sources,
     writing: Vec<(VolumeId, JoinHandle<bool>)>,
+    seals: Arc<Seals>,
+    /// The folder of each launch that has yet to go ahead, and when it was found whole.
+    checked: BTreeMap<TaskId, (Replica, Instant)>,
+    /// When this agent last saw each task's process live.
+    watched: BTreeMap<TaskId, Mono>,
+    /// Whether the servers may lack the seals that this agent has not made itself.
+    owes_seals: bool,
+    next_watch: Mono,
+    next_renewal: Mono,
 }
 
 impl Volumes {
@@ -103,6 +114,12 @@ impl Volumes {
         let (epoch, running, removals, deleting, doomed, unreported, reported, next_look) =
             Default::default();
         Self {
+            seals: Arc::new(Seals::new(place.former_waits())),
+            checked: BTreeMap::new(),
+            watched: BTreeMap::new(),
+            owes_seals: false,
+            next_watch: Mono(0),
+            next_renewal: Mono(0),
             place: Arc::new(place),
             cluster,
             epoch,
@@ -129,15 +146,11 @@ impl Volumes {
         let found = Replica(self.find(self.place.claim().ok()?, volume).ok()?);
         let is_copy =
             matches!(volume.source, Some(Source::Read(_))) && !found.has_arrived(&volume.id);
-        let wait = self.place.wait_for(&volume.id);
         let (exists, cancel) = (found.0.is_dir(), CancellationToken::new());
         let wanted = cancel.clone().drop_guard();
         let work = move || {
-            let was_awaited = wait.try_exists()?;
             let checksums = if is_copy { found.checksums(&cancel)? } else { Checksums::new() };
-            // In this order, all that was read is synced.
-            found.sync()?;
-            Ok(Survey { folder: found.0, was_awaited, checksums })
+            Ok(Survey { folder: found.0, checksums })
         };
         exists.then_some(async move {
             let _wanted = wanted;
@@ -156,9 +169,16 @@ impl Volumes {
         let found = Replica(self.find(self.place.claim()?, volume)?);
         let (place, cluster, template) =
             (self.place.clone(), self.cluster.clone(), task.template.clone());
-        let opening = Opening { place, cluster, epoch: self.epoch, template, user };
+        let opening = Opening {
+            place,
+            seals: self.seals.clone(),
+            cluster,
+            epoch: self.epoch,
+            template,
+            user,
+        };
         let (volume, is_new) = (VolumeUse::clone(volume), !self.reported.contains(&volume.id));
-        let ((reply, opened), (taken, is_taken)) = (oneshot::channel(), oneshot::channel());
+        let (reply, opened) = oneshot::channel();
         self.write(volume.id.clone(), found, move |found| {
             let (replica, is_news) = match opening.open(found, &volume, survey.as_ref()) {
                 Ok(done) => done,
@@ -170,22 +190,38 @@ impl Volumes {
             let names = &opening.template.volumes;
             let paths = names.iter().map(|name| (name.clone(), replica.0.join(name))).collect();
             let is_news = is_new || is_news;
-            drop(reply.send(Ok(Opened { paths, id: volume.id, is_news, taken })));
-            if is_taken.blocking_recv().is_err() {
-                // The launch was given up, so the files are still those that the last task left.
-                replica.note_left(names);
-            }
+            drop(reply.send(Ok(Opened { paths, replica, is_news })));
             is_news
         });
         Ok(Some(opened))
     }
 
-    /// Gives each volume's name and path, for a launch that goes ahead.
-    pub fn take(&mut self, opened: Opened) -> Vec<(String, PathBuf)> {
-        let _it_waits_for_this = opened.taken.send(());
-        self.writing.retain(|(id, work)| *id != opened.id || work.is_finished());
+    /// Gives each volume's name and path.
+    pub fn take(&mut self, task: TaskId, opened: Opened) -> Vec<(String, PathBuf)> {
         self.unreported |= opened.is_news;
+        self.checked.insert(task, (opened.replica, Instant::now()));
         opened.paths
+    }
+
+    /// Begins the last step of a launch with volumes: to seal them as being in use.
+    pub fn begin_use(
+        &mut self,
+        (id, task): (TaskId, &TaskAssignment),
+    ) -> Option<oneshot::Receiver<anyhow::Result<()>>> {
+        let ((replica, checked), volume) = (self.checked.remove(&id)?, task.volume.clone()?);
+        let (seals, template) = (self.seals.clone(), task.template.clone());
+        let (reply, begun) = oneshot::channel();
+        self.write(volume.id.clone(), replica, move |replica| {
+            let folder = seals.of(&volume.id, &replica);
+            // An image's pull may have taken minutes.
+            let is_whole = match checked.elapsed() > LOOK_AGAIN {
+                true => folder.check(&volume, &template.volumes).map(drop),
+                false => Ok(()),
+            };
+            drop(reply.send(is_whole.and_then(|()| folder.begin_use(&template.volumes))));
+            false
+        });
+        Some(begun)
     }
 
     /// Writes to a folder on another thread, since its disk may stall. `work` says whether the servers
@@ -233,35 +269,64 @@ impl Volumes {
         Ok(folder)
     }
 
-    /// Notes the volumes of a process that an earlier agent launched, in case that one did not.
-    pub fn adopt(&mut self, task: &TaskAssignment) {
-        self.note(task, |replica, names| replica.note(names, true));
+    /// Keeps the seals of the `tasks` whose processes are `living` up to date.
+    pub fn watch<'a>(
+        &mut self,
+        now: Mono,
+        tasks: impl Iterator<Item = (TaskId, &'a TaskAssignment)>,
+        living: impl Fn(TaskId) -> bool,
+    ) {
+        if now < self.next_watch {
+            return;
+        }
+        // All at once, so that they share a report.
+        let renews = now >= self.next_renewal;
+        self.next_watch = now + LOOK_AGAIN;
+        self.next_renewal = if renews { now + Seal::INTERVAL } else { self.next_renewal };
+        for (id, task) in tasks.filter(|(id, task)| task.volume.is_some() && living(*id)) {
+            self.watched.insert(id, now);
+            if !self.is_writing(task) {
+                self.seal(task, move |folder, names| folder.watch(names, renews));
+            }
+        }
     }
 
-    /// Notes what a task has left in its volumes, once its last process has ended. That was at `vacated`
-    /// or earlier, if no agent saw it.
-    pub fn close(&mut self, task: &TaskAssignment, vacated: Option<SystemTime>) {
-        self.note(task, move |replica, names| {
-            replica.note_left(names);
-            vacated.into_iter().for_each(|it| replica.note_changed_since(names, it));
+    /// The task has been given its volumes, and may end before the next look at them.
+    pub fn note_use(&mut self, now: Mono, task: TaskId) {
+        self.watched.insert(task, now);
+    }
+
+    /// Seals what a task has left, once its last process has ended. An agent that never saw it live
+    /// knows nothing new, and may be on a disk that has gone back.
+    pub fn close(&mut self, now: Mono, (id, task): (TaskId, &TaskAssignment), was_asked: bool) {
+        self.checked.remove(&id);
+        let Some(seen) = self.watched.remove(&id) else { return };
+        self.seal(task, move |folder, names| {
+            if now.since(seen) <= WATCHED {
+                folder.watch(names, false)?;
+            }
+            folder.end_use(names, was_asked)
         });
     }
 
-    fn note(
+    fn seal(
         &mut self,
         task: &TaskAssignment,
-        note: impl FnOnce(&Replica, &[String]) + Send + 'static,
+        work: impl FnOnce(seals::Folder, &[String]) -> anyhow::Result<()> + Send + 'static,
     ) {
-        if let Some(volume) = &task.volume
-            && let Ok(parent) = self.place.claim()
-        {
-            let (replica, template) =
-                (Replica(parent.join(volume.id.to_string())), task.template.clone());
-            self.write(volume.id.clone(), replica, move |replica| {
-                note(&replica, &template.volumes);
-                false
-            });
-        }
+        let Some((volume, parent)) = task.volume.as_ref().zip(self.place.parent()) else { return };
+        let (id, seals, template) = (volume.id.clone(), self.seals.clone(), task.template.clone());
+        self.write(id.clone(), Replica(parent.join(id.to_string())), move |replica| {
+            if let Err(error) = work(seals.of(&id, &replica), &template.volumes) {
+                tracing::debug!("the last seal of {id} stands: {error:#}");
+            }
+            false
+        });
+    }
+
+    /// The seals that the servers have yet to be told of.
+    pub fn take_seals(&self) -> BTreeMap<VolumeId, Seal> {
+        self.seals.take_news()
     }
 
     /// Whether the host has not heard of this assignment's epoch since the agent started.
@@ -275,6 +340,7 @@ impl Volumes {
         if let Some(running) = running {
             self.undecided.clone_from(&running);
             (self.running, self.unreported) = (running, true);
+            self.owes_seals = true;
         }
         self.note_survivors(assignment);
         self.removals.handle_assignment(&assignment.removals);
@@ -302,7 +368,7 @@ impl Volumes {
 
     /// Deletes what is ordered and not `in_use`, and returns what the servers should be told.
     pub fn tend(&mut self, now: Mono, in_use: impl Fn(&VolumeId) -> bool) -> Option<Notice> {
-        if let Some(read) = self.sources.tend(now, &self.place, &in_use) {
+        if let Some(read) = self.sources.tend(now, (&self.place, &self.seals), &in_use) {
             let kind = NoticeKind::SourceRead(Box::new(read));
             return Some(Notice { kind, job: None, evidence: String::new() });
         }
@@ -333,6 +399,12 @@ impl Volumes {
         let doomed = self.doomed.iter().filter(|id| self.removals.is_ordered(id) && !in_use(id));
         let holdings = self.holdings(parent, &Vec::from_iter(doomed.cloned()))?;
         self.next_look = now;
+        self.seals.forget(&holdings.deleted);
+        if let Some(parent) = parent.filter(|_| std::mem::take(&mut self.owes_seals)) {
+            for id in &holdings.volumes {
+                self.seals.tell_again(id, &Replica(parent.join(id.to_string())));
+            }
+        }
         (self.unreported, self.reported) = (false, holdings.volumes.clone());
         let kind = NoticeKind::Holdings(Box::new(holdings));
         Some(Notice { kind, job: None, evidence: String::new() })

@@ -5,18 +5,17 @@ use std::{fs, sync::Arc};
 use anyhow::{Context, bail, ensure};
 use tailbound_lifecycle::{CopyCheck, check_copy};
 use tailbound_model::Template;
-use tailbound_wire::{Checksums, Source, VolumeId, VolumeUse};
+use tailbound_wire::{Checksums, VolumeUse};
 
 use super::{
-    CLUSTER, Place, Survey, epoch, mark_of,
-    place::write_or_warn,
-    replica::{Loss, Replica},
+    CLUSTER, Place, Survey, epoch, mark_of, place::write_or_warn, replica::Replica, seals::Seals,
     sync,
 };
 use crate::folder::Folder;
 
 pub struct Opening {
     pub place: Arc<Place>,
+    pub seals: Arc<Seals>,
     pub cluster: String,
     pub epoch: Option<u64>,
     pub template: Arc<Template>,
@@ -40,20 +39,20 @@ impl Opening {
         );
         let (none, path) = (Checksums::new(), found.0.display().to_string());
         let checksums = survey.map_or(&none, |it| &it.checksums);
-        match check_copy(volume, found.has_arrived(&volume.id), (&path, checksums)) {
-            CopyCheck::Refused(reason) => bail!(reason),
-            CopyCheck::Equal => {}
-            CopyCheck::NotDue => {
-                self.check_present(
-                    &found,
-                    volume,
-                    (names, user),
-                    survey.is_some_and(|it| it.was_awaited),
-                )?;
-            }
+        let is_arriving = volume.source.is_some() && !found.has_arrived(&volume.id);
+        if let CopyCheck::Refused(reason) = check_copy(volume, !is_arriving, (&path, checksums)) {
+            bail!(reason);
         }
-        self.place.end_wait(&volume.id);
-        found.check_owners(names, user)?;
+        let sealed = self.seals.of(&volume.id, &found);
+        let passed = match is_arriving {
+            true => sealed.take_copy(volume, names)?,
+            false => sealed.check(volume, names)?,
+        };
+        found.check_owners(names, user, |name| passed.is_in_place(name))?;
+        if found.0.is_dir() {
+            // In this order, all that was seen is synced.
+            found.sync()?;
+        }
         if found.0 != folder {
             let (from, to) = (found.0.display(), folder.display());
             (fs::rename(&found.0, &folder).and_then(|()| sync(parent)))
@@ -61,10 +60,12 @@ impl Opening {
         }
         let replica = Replica(folder.clone());
         // A volume that this version adds would make it differ from its source.
-        if volume.source.is_some() && !replica.has_arrived(&volume.id) {
+        if is_arriving {
             replica.note_arrival(&volume.id);
         }
-        replica.make(names, user)?;
+        let made = replica.make(names, user);
+        self.seals.of(&volume.id, &replica).adopt(passed)?;
+        made?;
         // The place itself may be new.
         self.place.claim()?;
         let by_path = user.is_some() && self.template.image.is_none();
@@ -79,47 +80,6 @@ impl Opening {
             write_or_warn(&folder.join(CLUSTER), self.cluster.as_bytes());
         }
         let is_news = self.epoch.is_some_and(|it| epoch::note(&folder, it));
-        replica.note_idle(names, user);
-        replica.note(names, false);
         Ok((replica, is_news))
-    }
-
-    /// Fails, with the cure, if data is missing. Only an operator knows when a copy of it is whole.
-    fn check_present(
-        &self,
-        found: &Replica,
-        volume: &VolumeUse,
-        (names, user): (&[String], Option<u32>),
-        was_awaited: bool,
-    ) -> anyhow::Result<()> {
-        let (VolumeId { job, replica, .. }, wait) = (&volume.id, self.place.wait_for(&volume.id));
-        let awaited = wait.try_exists()?;
-        let is_waived = volume.source == Some(Source::Unverified) && !found.has_arrived(&volume.id);
-        let emptied = if is_waived { None } else { found.disown_emptied(names) };
-        let loss = found.find_loss(volume.must_exist, names, user)?.or(emptied);
-        if let Some(Loss { path, waiver }) = loss {
-            self.place.begin_wait(&volume.id);
-            let unless = waiver.map(|waiver| format!(" (to take it as it is, {waiver})"));
-            bail!(
-                "its volumes are missing from {}; mount their disk, or put them back{} and then \
-                 delete {}, or start it empty with `tailbound volume abandon {job} --replica {replica}`",
-                path.display(),
-                unless.unwrap_or_default(),
-                wait.display(),
-            );
-        }
-        if awaited {
-            // Release 0.4.0 kept no copy of the marker.
-            self.place.copy_wait(&volume.id);
-            ensure!(
-                names.iter().all(|name| found.is_as_noted(name)),
-                "its volumes were missing, and may still be on their way to {}; once they are \
-                 whole, delete {}",
-                found.0.display(),
-                wait.display()
-            );
-        }
-        ensure!(awaited || !was_awaited, "its volumes were completed while they were being synced");
-        Ok(())
     }
 }

@@ -12,12 +12,8 @@ use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags};
 use tailbound_model::HostName;
 use tailbound_transport::write_private;
-use tailbound_wire::VolumeId;
 
-use super::{
-    disks::{Mounts, make},
-    origin::Origin,
-};
+use super::disks::{Mounts, make};
 use crate::{
     folder::Folder,
     teardown::{self, Groups},
@@ -38,9 +34,7 @@ pub struct Place {
     tasks: Folder,
     /// The files that hold a [`LastSeen`].
     notes: [PathBuf; 2],
-    origin: Origin,
-    /// Has a copy of each file of [`MISSING`], in case the task folder is emptied.
-    waits: PathBuf,
+    data_dir: PathBuf,
     /// What [`GROUPS`] should hold, once the agent has opened its groups.
     groups: Option<Vec<u8>>,
     /// Two claims at once would write the same drafts.
@@ -50,7 +44,7 @@ pub struct Place {
 }
 
 impl Place {
-    /// Fails if tasks that this agent cannot adopt may be using the volumes, or if they are a clone's.
+    /// Fails if tasks that this agent cannot adopt may be using the volumes.
     pub fn open(
         given: Option<&Path>,
         host: &HostName,
@@ -75,8 +69,7 @@ impl Place {
             parent,
             tasks: tasks.clone(),
             notes,
-            origin: Origin::of(data_dir),
-            waits: data_dir.join(MISSING),
+            data_dir: data_dir.into(),
             groups: None,
             claiming: Mutex::new(()),
             _lock,
@@ -94,35 +87,14 @@ impl Place {
         Ok(this)
     }
 
-    /// A file that exists from when a replica's data is found missing until it is back.
-    pub fn wait_for(&self, id: &VolumeId) -> PathBuf {
-        self.tasks.private().join(MISSING).join(id.to_string())
+    /// The folders in which release 0.5 had a file for each replica whose data it had found missing.
+    pub fn former_waits(&self) -> [PathBuf; 2] {
+        [self.tasks.private().join(MISSING), self.data_dir.join(MISSING)]
     }
 
-    pub fn begin_wait(&self, id: &VolumeId) {
-        self.copy_wait(id);
-        mark(&self.wait_for(id));
-    }
-
-    pub fn copy_wait(&self, id: &VolumeId) {
-        mark(&self.waits.join(id.to_string()));
-    }
-
-    pub fn end_wait(&self, id: &VolumeId) {
-        for file in [self.wait_for(id), self.waits.join(id.to_string())] {
-            let _at_worst_it_waits_again = fs::remove_file(file);
-        }
-    }
-
-    /// An operator deletes one file. If their whole folder is gone, nobody has said that any copy is whole.
-    fn recall_waits(&self) -> std::io::Result<()> {
-        let folder = self.tasks.private().join(MISSING);
-        if self.tasks.private().is_dir() && !folder.try_exists()? && self.waits.try_exists()? {
-            for file in fs::read_dir(&self.waits)? {
-                write_private(&folder.join(file?.file_name()), b"")?;
-            }
-        }
-        Ok(())
+    /// The folder, whether or not it may be used.
+    pub fn parent(&self) -> Option<&Path> {
+        self.parent.as_deref()
     }
 
     /// The path that an earlier release gave a volume, which a program may have stored, if a link keeps it.
@@ -174,9 +146,6 @@ impl Place {
         let _alone = self.claiming.lock();
         let parent = self.mounted()?;
         check_unused(parent, &self.tasks)?;
-        self.origin.check(parent)?;
-        self.origin.note(parent);
-        self.recall_waits().context("cannot read which replicas wait for their data")?;
         let tasks = (TASKS, self.tasks.root().as_os_str().as_bytes());
         for (name, own) in self.groups.as_deref().map(|it| (GROUPS, it)).into_iter().chain([tasks])
         {
@@ -236,12 +205,6 @@ pub fn pass_claim(parent: &Path, from: &Folder, to: &Folder) {
 pub fn write_or_warn(path: &Path, contents: &[u8]) {
     if let Err(error) = write_private(path, contents) {
         tracing::warn!("cannot write {}: {error}", path.display());
-    }
-}
-
-fn mark(file: &Path) {
-    if !file.exists() {
-        write_or_warn(file, b"");
     }
 }
 

@@ -1,6 +1,6 @@
 //! Checksums the folders that were moved off this host, so that their new hosts can check the copies.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::FutureExt;
 use tailbound_model::Mono;
@@ -8,7 +8,7 @@ use tailbound_wire::{Checksums, ReadOrder, Source, VolumeId};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Place, RETRY_AFTER, replica::Replica};
+use super::{Place, RETRY_AFTER, replica::Replica, seals::Seals};
 
 #[derive(Default)]
 pub struct Sources(BTreeMap<ReadOrder, Stage>);
@@ -30,7 +30,7 @@ impl Sources {
     pub fn tend(
         &mut self,
         now: Mono,
-        place: &Place,
+        (place, seals): (&Place, &Arc<Seals>),
         in_use: impl Fn(&VolumeId) -> bool,
     ) -> Option<(ReadOrder, Source)> {
         for (order @ ReadOrder { id, .. }, stage) in &mut self.0 {
@@ -39,7 +39,12 @@ impl Sources {
                     let folder = place.claim().map(|it| Replica(it.join(id.to_string())));
                     let cancel = CancellationToken::new();
                     let _wanted = cancel.clone().drop_guard();
-                    let work = spawn_blocking(move || folder?.checksums_as_source(&cancel));
+                    let (seals, order) = (seals.clone(), order.clone());
+                    let work = spawn_blocking(move || {
+                        let folder = folder?;
+                        seals.of(&order.id, &folder).check_source(&order.evidence)?;
+                        folder.checksums(&cancel)
+                    });
                     *stage = Stage::Reading { work, _wanted };
                 }
                 Stage::Due(_) => {}

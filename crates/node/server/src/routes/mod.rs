@@ -245,6 +245,11 @@ fn stored_data() -> Vec<Route> {
             .summary("Let a replica start again with empty volumes, on any host")
             .body::<api::VolumeAbandonment>()
             .answer::<api::Committed>(),
+        Route::new("POST /v1/volumes/{name}/accept", Write(Admin), volumes::accept)
+            .for_teams()
+            .summary("Let a replica start on files that differ from those that it left")
+            .body::<api::VolumeAcceptance>()
+            .answer::<api::Committed>(),
         Route::new("POST /v1/volumes/{name}/move", Write(Admin), volumes::relocate)
             .for_teams()
             .summary("Run a replica on the host to which its folder was copied")

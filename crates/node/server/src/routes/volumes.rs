@@ -2,8 +2,8 @@
 
 use axum::{Extension, Json, response::Response};
 use tailbound_api::{
-    self as api, Committed, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval,
-    VolumeResumption, VolumeState,
+    self as api, Committed, VolumeAbandonment, VolumeAcceptance, VolumeList, VolumeMove,
+    VolumeQuery, VolumeRemoval, VolumeResumption, VolumeState,
 };
 use tailbound_ledger::{HostId, Ledger, Standing, Volume, VolumeOrder, VolumeRole};
 use tailbound_model::{JobKey, UnixMillis};
@@ -101,6 +101,14 @@ pub async fn abandon(
     Input(VolumeAbandonment { replica }): Input<VolumeAbandonment>,
 ) -> ApiResult<Json<Committed>> {
     give(write, job, VolumeOrder::Abandon { replica }).await
+}
+
+pub async fn accept(
+    write: Write,
+    Name(job): Name<JobKey>,
+    Input(VolumeAcceptance { replica }): Input<VolumeAcceptance>,
+) -> ApiResult<Json<Committed>> {
+    give(write, job, VolumeOrder::Accept { replica }).await
 }
 
 pub async fn relocate(
