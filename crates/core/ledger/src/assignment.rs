@@ -54,6 +54,7 @@ impl Ledger {
             incarnation: host.hello.incarnation,
             roll_call: host.roll_call,
             freeze_batch: host.is_freezing_batch(),
+            volume_disk: self.volume_disk(host.id),
             tasks: tasks.collect(),
         }
     }

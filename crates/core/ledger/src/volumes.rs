@@ -3,7 +3,7 @@
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobKey, Mono};
-use tailbound_wire::{ReadOrder, Removal, Source, VolumeId, VolumeUse};
+use tailbound_wire::{ReadOrder, Removal, Source, VolumeDisk, VolumeId, VolumeUse};
 
 use crate::{
     Host, HostId, Job, Ledger, Rollout, Standing, Task, Volume, VolumeRole,
@@ -49,6 +49,9 @@ pub(crate) struct HostReport {
     pub lingering: Vec<VolumeId>,
     /// Its last question about its orders to delete, which they repeat as the answer.
     pub question: Mono,
+    /// Where the disk that holds `parent` is mounted, or nothing.
+    #[serde(default)]
+    pub mount_point: String,
 }
 
 impl Volumes {
@@ -137,6 +140,12 @@ impl Ledger {
     pub fn volume_path(&self, volume: &Volume) -> Option<String> {
         let parent = self.volumes.reports.get(&volume.host)?.parent.as_ref()?;
         Some(format!("{parent}/{}", volume.folder()))
+    }
+
+    pub(crate) fn volume_disk(&self, host: HostId) -> Option<Box<VolumeDisk>> {
+        let report = self.volumes.reports.get(&host).filter(|it| !it.mount_point.is_empty())?;
+        let (parent, mount_point) = (report.parent.clone()?, report.mount_point.clone());
+        Some(VolumeDisk { parent, mount_point }.into())
     }
 
     /// Whether a move that has not ended copied it. It may then be the only whole copy.

@@ -35,6 +35,8 @@ pub const ADDED: &[Added] = &[
     (2, "Declaration", "unroutable"),
     (2, "Release", "ran_badly"),
     (3, "Report", "seals"),
+    (3, "Holdings", "mount_point"),
+    (3, "HostReport", "mount_point"),
     (3, "ReadOrder", "evidence"),
     (3, "Volume", "evidence"),
     (3, "VolumeOrder", "Accept"),

@@ -29,6 +29,9 @@ pub struct Assignment {
     /// Whether to freeze all best-effort work for a few seconds, to see whether the host is slow without it.
     #[serde(default)]
     pub freeze_batch: bool,
+    /// For an agent that has lost its own note of that. Only its first assignment need be up to date.
+    #[serde(default)]
+    pub volume_disk: Option<Box<crate::VolumeDisk>>,
 }
 
 /// A change to an assignment's tasks alone.

@@ -40,4 +40,6 @@ pub use routes::RouteTable;
 pub use seal::{Evidence, FolderId, Holds, Listing, Seal, Trace};
 pub use timing::{Calls, Caveat, Doubt, Remark};
 pub use user::UserNumber;
-pub use volume::{Checksum, Checksums, Holdings, ReadOrder, Removal, Source, VolumeId, VolumeUse};
+pub use volume::{
+    Checksum, Checksums, Holdings, ReadOrder, Removal, Source, VolumeDisk, VolumeId, VolumeUse,
+};

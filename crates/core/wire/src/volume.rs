@@ -128,4 +128,16 @@ pub struct Holdings {
     pub used_in: Vec<(VolumeId, u64)>,
     /// When it last asked whether its orders to delete still stand, by its own clock.
     pub question: Mono,
+    /// Where the disk that holds `parent` is mounted. Earlier releases did not say.
+    #[serde(default)]
+    pub mount_point: String,
+}
+
+/// Where a host last said that it keeps its volumes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VolumeDisk {
+    /// See [`Holdings::parent`].
+    pub parent: String,
+    /// See [`Holdings::mount_point`].
+    pub mount_point: String,
 }

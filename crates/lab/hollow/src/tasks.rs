@@ -347,6 +347,7 @@ mod tests {
             sources: Vec::new(),
             roll_call: 0,
             freeze_batch: false,
+            volume_disk: None,
         }
     }
 

@@ -26,8 +26,8 @@ use crate::{
     load_test::LoadTester,
     logs,
     machine::Machine,
-    origin::Origin,
     metrics::Metrics,
+    origin::Origin,
     ports, predecessor,
     probe::Prober,
     questions,
@@ -106,7 +106,8 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     Origin::of(dir.path()).note(folder.root());
     let shutdown = signal(SignalKind::user_defined1())?;
     let records = Record::load_all(&folder)?;
-    let mut place = Place::open(options.volume_dir.as_deref(), &host, &folder, dir.path())?;
+    let mut place =
+        Place::open(options.volume_dir.as_deref(), &host, &folder, (dir.path(), has_new_key))?;
 
     let adopting = !folder::try_numbered(&folder.tasks())?.is_empty();
     let in_use = earlier.as_ref().filter(|_| adopting).map(|setup| setup.otlp_port);

@@ -165,6 +165,7 @@ impl Uplink {
                 sources: Vec::new(),
                 roll_call: 0,
                 freeze_batch: false,
+                volume_disk: None,
             };
             session.assignments.send_replace(Some(Arc::new(nothing)));
             session.refuse(advice);

@@ -67,6 +67,7 @@ async fn is_obeyed(
         sources: Vec::new(),
         roll_call: 0,
         freeze_batch: false,
+        volume_disk: None,
     };
     sender
         .queue(&to_host(ToHost::Attestation(challenge, signer.attest(challenge).unwrap())))

@@ -208,6 +208,7 @@ impl Ledger {
             if !unverified {
                 self.check_comparable(home)?;
                 self.check_unrivalled(home)?;
+                self.check_not_starting(home)?;
             }
             self.repeat_move(home, unverified);
             return Ok(());
@@ -275,16 +276,31 @@ impl Ledger {
             if unverified {
                 self.record_volume(&home, "are to be used unverified");
             }
-            // A task that has the earlier checksum may start before its host hears of this order.
-            let may_start =
-                matches!(source, Source::Read(_)) && self.users_of(&home).next().is_some();
-            if unverified || may_start {
+            if unverified || self.may_start_on_copy(&home) {
                 self.release_source(&home, false);
             }
             let source = if unverified { Source::Unverified } else { Source::Reading };
             home = home.with_arrival(Some(Move { from, source, ordered: self.version }));
         }
         self.update(home);
+    }
+
+    /// A task that has the earlier checksum may start before its host hears that there is to be another.
+    /// For a held replica the order has another purpose: it confirms the place.
+    fn check_not_starting(&self, home: &Volume) -> Result<(), Refusal> {
+        if self.cluster_version() < 3 || self.is_held(home) || !self.may_start_on_copy(home) {
+            return Ok(());
+        }
+        Err(Refusal::InUse(format!(
+            "the replica may start at any moment on a copy of what its source held before; run \
+             `tailbound stop {} --wait` first",
+            home.id.job
+        )))
+    }
+
+    fn may_start_on_copy(&self, home: &Volume) -> bool {
+        home.arrival().is_some_and(|it| matches!(it.source, Source::Read(_)))
+            && self.users_of(home).next().is_some()
     }
 
     /// A move since the restore gave this home the highest number. Once it is confirmed, that would

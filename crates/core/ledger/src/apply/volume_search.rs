@@ -32,7 +32,8 @@ impl Ledger {
         let is_first = held.epoch > 0 && !self.has_reported_volumes(host);
         let report = self.volumes.reports.entry(host).or_default();
         if !held.parent.is_empty() {
-            report.parent = Some(held.parent.clone());
+            (report.parent, report.mount_point) =
+                (Some(held.parent.clone()), held.mount_point.clone());
         }
         (report.epoch, report.lingering) = (held.epoch, held.lingering.clone());
         let asks = std::mem::replace(&mut report.question, held.question) != held.question;

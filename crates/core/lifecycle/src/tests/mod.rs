@@ -150,6 +150,7 @@ impl Host {
             tasks: (first..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),
             roll_call: self.roll_call,
             freeze_batch: false,
+            volume_disk: None,
         });
         self.wait(0)
     }

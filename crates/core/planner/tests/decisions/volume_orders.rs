@@ -1,19 +1,19 @@
 //! No order, silence or restore costs a replica its latest data, or lets it run twice.
 
 use tailbound_ledger::{
-    AccessChange, Outcome, RecoveryStep, Role, Token, VolumeOrder,
+    AccessChange, Change, HostChange, Outcome, RecoveryStep, Role, Token, VolumeOrder,
     VolumeRole::{Home, Removing, Spare},
 };
 use tailbound_migration::Stored;
 use tailbound_model::{Mono, Secret, UnixMillis, Version};
 use tailbound_planner::Request;
 use tailbound_wire::{
-    Checksums, Holdings, Notice, NoticeKind, ReadOrder, Source, VolumeId, VolumeUse,
+    Checksums, Holdings, Notice, NoticeKind, ReadOrder, Report, Seal, Source, VolumeId, VolumeUse,
 };
 
 use crate::{
     volumes::{DB, assert_single, holding, order, removals, report, stop, volumes},
-    world::{World, submit},
+    world::{World, blank_report, submit},
 };
 
 const REMOVE: VolumeOrder = VolumeOrder::Remove { replica: None, unused: false };
@@ -21,7 +21,10 @@ const REMOVE_UNUSED: VolumeOrder = VolumeOrder::Remove { replica: None, unused: 
 
 /// Three hosts, and a replica that has run on h1. Returns its folder.
 fn on_h1() -> (World, VolumeId) {
-    let mut world = World::new(1, 4.0);
+    on_h1_in(World::new(1, 4.0))
+}
+
+fn on_h1_in(mut world: World) -> (World, VolumeId) {
     world.accept(DB);
     world.register(2, 4.0, 1);
     world.register(3, 4.0, 1);
@@ -702,7 +705,7 @@ fn a_later_use_counts_unless_it_is_noted_in_a_copy_of_the_home_or_cannot_be_read
 #[test]
 fn unused_leaves_a_source_that_was_read_again_while_a_task_had_its_earlier_checksum() {
     for has_task in [false, true] {
-        let (mut world, first) = on_h1();
+        let (mut world, first) = on_h1_in(World::at_version(2, 1, 4.0));
         let read = |world: &mut World| {
             let asked = read_orders(world, "h1").remove(0);
             reads(world, "h1", &asked, Source::Read(Checksums::new()));
@@ -721,6 +724,60 @@ fn unused_leaves_a_source_that_was_read_again_while_a_task_had_its_earlier_check
         assert_eq!(given(&world, "h2").source, None);
         order(&mut world, REMOVE_UNUSED);
         assert_eq!(removals(&world, "h1"), Vec::from_iter((!has_task).then_some(first)));
+    }
+}
+
+#[test]
+fn a_source_is_read_again_only_once_no_task_has_its_earlier_checksum() {
+    let (mut world, _) = on_h1();
+    stop_and_move(&mut world, "h2");
+    let asked = read_orders(&world, "h1").remove(0);
+    reads(&mut world, "h1", &asked, Source::Read(Checksums::new()));
+    world.accept(DB);
+    refused(order(&mut world, move_to("h2")), "stop db --wait");
+    assert_eq!(sources(&world, "h1"), []);
+}
+
+const ACCEPT: VolumeOrder = VolumeOrder::Accept { replica: 0 };
+
+fn seals(world: &mut World, host: &str, id: &VolumeId, (word, generation): (Version, u64)) {
+    let seals = vec![(id.clone(), Seal { accepted: word, generation, ..Seal::default() })];
+    let report = Report { seals, ..blank_report(world.host(host)) };
+    accepted(world.commit(Change::Host(HostChange::Report(report))));
+}
+
+#[test]
+fn the_latest_seal_from_a_folders_own_host_goes_to_its_next_agent_and_to_a_move() {
+    let (mut world, id) = on_h1();
+    let told = world.ledger.assignment(world.host("h1")).version;
+    for (host, generation) in [("h1", 7), ("h1", 6), ("h2", 8)] {
+        seals(&mut world, host, &id, (Version::default(), generation));
+    }
+    assert_eq!(world.ledger.assignment(world.host("h1")).version, told, "a seal is sent back");
+    world.register(1, 4.0, 2);
+    assert_eq!(given(&world, "h1").evidence.seal.unwrap().generation, 7);
+    stop_and_move(&mut world, "h2");
+    assert_eq!(read_orders(&world, "h1").remove(0).evidence.seal.unwrap().generation, 7);
+}
+
+#[test]
+fn an_acceptance_lasts_until_a_seal_shows_it_or_the_replica_runs_or_the_cluster_is_restored() {
+    let ends: [fn(&mut World, &VolumeId, Version); 3] = [
+        |world, id, word| seals(world, "h1", id, (word, 1)),
+        |world, _, _| world.run(5),
+        |world, _, _| world.ledger.begin_epoch(1),
+    ];
+    for end in ends {
+        let (mut world, id) = on_h1();
+        refused(order(&mut world, ACCEPT), "waits for nothing");
+        stop(&mut world);
+        world.run(2);
+        accepted(order(&mut world, ACCEPT));
+        world.accept(DB);
+        seals(&mut world, "h1", &id, (Version::default(), 9));
+        let word = given(&world, "h1").evidence.accepted.unwrap();
+        end(&mut world, &id, word);
+        assert_eq!(given(&world, "h1").evidence.accepted, None);
     }
 }
 

@@ -23,10 +23,15 @@ pub const DISK: &str = "volume-disk";
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct LastSeen {
     pub parent: PathBuf,
+    /// Empty until the servers have said, on a host that has enrolled afresh.
     pub mount_point: PathBuf,
 }
 
 impl LastSeen {
+    pub fn is_unknown(&self) -> bool {
+        self.mount_point.as_os_str().is_empty()
+    }
+
     pub fn read(note: &Path) -> Option<Self> {
         serde_json::from_slice(&fs::read(note).ok()?).ok()
     }

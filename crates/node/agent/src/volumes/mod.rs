@@ -341,6 +341,7 @@ impl Volumes {
             self.undecided.clone_from(&running);
             (self.running, self.unreported) = (running, true);
             self.owes_seals = true;
+            self.place.recall_disk(assignment.volume_disk.as_deref());
         }
         self.note_survivors(assignment);
         self.removals.handle_assignment(&assignment.removals);
@@ -426,6 +427,7 @@ impl Volumes {
         holdings.question = self.removals.question();
         let Some(parent) = parent else { return Some(holdings) };
         holdings.parent = parent.display().to_string();
+        holdings.mount_point = self.place.mount_point().unwrap_or_default().display().to_string();
         let entries = match fs::read_dir(parent) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Some(holdings),
             entries => entries.ok()?,

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags};
 use tailbound_model::HostName;
 use tailbound_transport::write_private;
+use tailbound_wire::VolumeDisk;
 
 use super::disks::{Mounts, make};
 use crate::{
@@ -49,7 +50,7 @@ impl Place {
         given: Option<&Path>,
         host: &HostName,
         tasks: &Folder,
-        data_dir: &Path,
+        (data_dir, has_new_key): (&Path, bool),
     ) -> anyhow::Result<Self> {
         let parent = match given {
             Some(given) => {
@@ -64,6 +65,13 @@ impl Place {
         let notes = [tasks.volume_disk(), data_dir.join(DISK)];
         if let Some(parent) = parent.as_ref().filter(|_| !notes.iter().any(|it| it.exists())) {
             inherit_markers(parent, host, tasks, data_dir)?;
+        }
+        if let Some(parent) =
+            parent.clone().filter(|_| has_new_key && !notes.iter().any(|it| it.exists()))
+        {
+            // The data folder may be new because it was on that disk too.
+            let unknown = LastSeen { parent, mount_point: PathBuf::new() };
+            write_or_warn(&notes[1], &serde_json::to_vec(&unknown)?);
         }
         let this = Self {
             parent,
@@ -90,6 +98,22 @@ impl Place {
     /// The folders in which release 0.5 had a file for each replica whose data it had found missing.
     pub fn former_waits(&self) -> [PathBuf; 2] {
         [self.tasks.private().join(MISSING), self.data_dir.join(MISSING)]
+    }
+
+    /// Takes the servers' word for where the disk was, if the host has enrolled afresh and has none of its own.
+    pub fn recall_disk(&self, told: Option<&VolumeDisk>) {
+        let _alone = self.claiming.lock();
+        let [_, note] = &self.notes;
+        let Some(unknown) = LastSeen::read(note).filter(LastSeen::is_unknown) else { return };
+        let told = told.filter(|it| unknown.parent == Path::new(&it.parent));
+        let mount_point = told.map_or("/", |it| &it.mount_point).into();
+        let recalled = serde_json::to_vec(&LastSeen { mount_point, ..unknown });
+        write_or_warn(note, &recalled.unwrap_or_default());
+    }
+
+    /// Where the disk was mounted at the last claim.
+    pub fn mount_point(&self) -> Option<PathBuf> {
+        self.notes.iter().find_map(|it| Some(LastSeen::read(it)?.mount_point))
     }
 
     /// The folder, whether or not it may be used.
@@ -129,7 +153,9 @@ impl Place {
             );
         }
         // Before the first volume, it is the disk that the folder would be made on.
-        if let Some(mount_point) = parent.ancestors().find_map(|it| mounts.holding(it).ok()) {
+        if let Some(mount_point) = parent.ancestors().find_map(|it| mounts.holding(it).ok())
+            && !last.iter().any(|(_, last)| last.as_ref().is_some_and(LastSeen::is_unknown))
+        {
             let seen = Some(LastSeen { parent: parent.into(), mount_point });
             for (note, last) in last {
                 // A keeper acts on a folder that was deleted, so none may be made again.
@@ -355,13 +381,31 @@ mod tests {
             [&old, &new].map(|data| Folder::locate(Some(&task_dir), &host, data).unwrap());
         let seen = LastSeen { parent: disk.join("host"), mount_point: disk.clone() };
         write_private(&earlier.volume_disk(), &serde_json::to_vec(&seen).unwrap()).unwrap();
-        let open = || Place::open(Some(&disk), &host, &tasks, &new).unwrap();
+        let open = || Place::open(Some(&disk), &host, &tasks, (&new, false)).unwrap();
         let advice = open().mounted().unwrap_err().to_string();
         for note in advice.rsplit_once("delete ").unwrap().1.split(" and ") {
             assert!(open().mounted().is_err());
             fs::remove_file(note).unwrap();
         }
         open().mounted().unwrap();
+    }
+
+    #[test]
+    fn only_a_host_that_enrols_afresh_takes_the_servers_word_for_its_disk() {
+        for (has_new_key, told, is_away) in
+            [(true, "host", true), (true, "elsewhere", false), (false, "host", false)]
+        {
+            let (scratch, host) = (tempfile::tempdir().unwrap(), "host".parse().unwrap());
+            let (data, disk) = (scratch.path(), scratch.path().join("disk"));
+            let tasks = Folder::locate(Some(data), &host, data).unwrap();
+            let open = |is_new| Place::open(Some(&disk), &host, &tasks, (data, is_new)).unwrap();
+            // Its first agent hears nothing.
+            drop(open(has_new_key));
+            let [parent, mount_point] =
+                [&disk.join(told), &disk].map(|it| it.display().to_string());
+            open(false).recall_disk(Some(&VolumeDisk { parent, mount_point }));
+            assert_eq!(open(false).claim().is_err(), is_away, "{has_new_key} {told}");
+        }
     }
 
     #[test]
@@ -387,8 +431,12 @@ mod tests {
         let (scratch, host) = (tempfile::tempdir().unwrap(), "host".parse().unwrap());
         let (task_dir, given) = (scratch.path().join("tasks"), scratch.path().join("disk"));
         let tasks = Folder::locate(Some(&task_dir), &host, scratch.path()).unwrap();
-        let parent =
-            || Place::open(Some(&given), &host, &tasks, scratch.path()).unwrap().parent.unwrap();
+        let parent = || {
+            Place::open(Some(&given), &host, &tasks, (scratch.path(), false))
+                .unwrap()
+                .parent
+                .unwrap()
+        };
         fs::create_dir_all(tasks.former_volumes().join("db.0.1")).unwrap();
         assert_eq!(parent(), tasks.former_volumes());
         fs::create_dir_all(given.join("host/db.0.1")).unwrap();

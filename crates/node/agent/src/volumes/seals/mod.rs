@@ -146,7 +146,8 @@ impl Folder<'_> {
     pub fn adopt(&self, Passed { mut seal, sights, accepted }: Passed) -> anyhow::Result<()> {
         seal.accepted = accepted.unwrap_or(seal.accepted);
         for (name, sight) in sights {
-            let made = if sight.is_none() { self.replica.look(&name, LISTED_UNASKED)? } else { None };
+            let made =
+                if sight.is_none() { self.replica.look(&name, LISTED_UNASKED)? } else { None };
             seal.volumes.extend(sight.or(made).map(|it| (name, it.at_rest())));
         }
         if self.with_notes(self.stored()).as_ref() == Some(&seal) {
