@@ -30,6 +30,4 @@ The note was at first readable by tasks, which `a_job_cannot_read_the_agent_or_a
 
 **Left.** A copy of the whole disk looks exactly like a reboot if the firmware's id is the same or cannot be read. A clone with no volumes still takes the place of a host that is down.
 
-## Expected failure
-
-`tests/known-bugs/moves/bop-13-clone-replaces-a-host-that-is-down.py` shows a part of what is open.
+**Since 0.6.0.** [Seals](../volume-seals.md) replace this mechanism, and close what was left as far as any can.

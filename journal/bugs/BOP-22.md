@@ -24,3 +24,5 @@ The tests are `files_that_were_deleted_while_no_agent_ran_are_missed_unless_thei
 **Left.** The time is unknown [without cgroups](GHO-2.md), if the keeper was dead too, or if other processes outlived the task's first. Files that were deleted before the reboot are not missed either.
 Without a time, a task that drained its spool and ended leaves the same disk as one that ended and was robbed. The first must start, so the second does.
 The loss of only some files is not noticed. An operator who deletes a stale lock file leaves the same disk as one who deletes a file by mistake.
+
+**Since 0.6.0.** [Seals](../volume-seals.md) replace this mechanism, and close what was left as far as any can.

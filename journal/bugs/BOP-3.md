@@ -15,4 +15,4 @@ That happened if `--task-dir` was on the same disk, or if the host had had no vo
 
 **Left.** A host that loses both folders, and has a join token at hand, enrols afresh and knows of no disk.
 
-**Expected failure.** `tests/known-bugs/moves/bop-3-host-forgets-its-missing-disk.py` shows what is open.
+**Since 0.6.0.** [Seals](../volume-seals.md) replace this mechanism, and close what was left as far as any can.

@@ -9,3 +9,5 @@
 **Open.** No fix has been tried. The keeper would have to stay until the cgroup is empty.
 
 **Test.** `gho-7-child-hides-an-emptied-volume.py` in `tests/known-bugs/moves`, expected to fail.
+
+**Since 0.6.0.** [Seals](../volume-seals.md) replace this mechanism, and close what was left as far as any can.

@@ -12,4 +12,4 @@
 
 **Cost.** None. A host that loses both folders still forgets.
 
-**Expected failure.** `tests/known-bugs/moves/rhs-5-lost-folders-end-a-wait.py` shows what is open.
+**Since 0.6.0.** [Seals](../volume-seals.md) replace this mechanism, and close what was left as far as any can.

@@ -17,4 +17,4 @@ A host that has not heard of the order can still start the replica, so the manua
 **Why the race stays.** The host could ask the servers again before it launches. But a copy that matches the earlier checksum may start at any moment before the move is repeated, with the same outcome.
 Only stopping the job first rules that out.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Since 0.6.0.** [Seals](../volume-seals.md) replace this mechanism, and close what was left as far as any can.

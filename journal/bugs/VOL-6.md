@@ -52,6 +52,4 @@ With no checksum of the source, a move needs `--unverified`. With no list of hos
 
 The tests are `peers/stale_copy.rs`, and `after_a_restore_that_no_list_has_survived_tokens_and_volumes_wait_for_an_admin` in `hosts/volume_orders.rs`.
 
-## Expected failure
-
-`tests/known-bugs/moves/vol-6-half-a-backup-is-served.py` shows what is open.
+**Since 0.6.0.** [Seals](../volume-seals.md) replace this mechanism, and close what was left as far as any can.

@@ -103,7 +103,6 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let folder = find_folder(&options, &host, &cluster)?;
     predecessor::check_gone(&folder, &host, |it| it == cluster)?;
     let (_lock, earlier) = take_folder(&folder, &cluster).await?;
-    Origin::of(dir.path()).note(folder.root());
     let shutdown = signal(SignalKind::user_defined1())?;
     let records = Record::load_all(&folder)?;
     let mut place =
@@ -209,6 +208,7 @@ fn set_up(
         brand.kill_all()?;
     }
     place.note_groups(&Groups { key: folder.key(), home: home.clone() });
+    Origin::of(data_dir).note(folder.root());
     let data_dir = data_dir.to_owned();
     let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port };
     let written = folder::store(&folder.setup(), &setup);

@@ -1,6 +1,6 @@
 //! Operators' orders about volumes.
 
-use tailbound_model::{HostName, JobKey};
+use tailbound_model::{HostName, JobKey, Version};
 use tailbound_wire::{Phase, Source, VolumeId};
 
 use super::volumes::no_volumes;
@@ -47,7 +47,10 @@ impl Ledger {
                 self.host(home.host).name()
             )));
         }
-        home.evidence.accepted = Some(self.version);
+        // A folder that was found may have been accepted by another cluster, with a longer log.
+        let last = home.evidence.seal.as_ref().map(|it| it.accepted).unwrap_or_default();
+        let next = Version { index: last.index.saturating_add(1), ..last };
+        home.evidence.accepted = Some(self.version.max(next));
         self.record_volume(&home, "were accepted as they are");
         self.update(home);
         Ok(())
