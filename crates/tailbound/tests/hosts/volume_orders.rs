@@ -284,7 +284,7 @@ async fn an_operators_word_does_not_cover_a_volume_that_is_missing() {
     assert!(Command::new("sh").args(["-c", &script, "sh", &first]).status().unwrap().success());
     order(&cluster, &format!("volume move db --replica 0 --to {}", hosts[1]));
     scratch.submit(&cluster, "db", WRITER, &fields).await;
-    until_refused(&cluster, "on its old host its volumes are missing from").await;
+    until_refused(&cluster, "cannot be verified, since on its old host").await;
     order(&cluster, &format!("volume move db --replica 0 --to {} --unverified", hosts[1]));
     until_refused(&cluster, "/data; mount their disk").await;
 }

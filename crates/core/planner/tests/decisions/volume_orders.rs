@@ -237,6 +237,8 @@ fn a_copy_is_compared_with_the_home_whenever_it_was_found_and_however_it_is_name
         assert_eq!((given(&world, "h2").source, sources(&world, "h1")), (Some(read), vec![]));
 
         // The same order has the source read again.
+        stop(&mut world);
+        world.run(2);
         accepted(order(&mut world, move_to("h2")));
         assert_eq!(sources(&world, "h1"), [first]);
     }
