@@ -40,6 +40,13 @@ pub const ADDED: &[Added] = &[
     (3, "ReadOrder", "evidence"),
     (3, "Volume", "evidence"),
     (3, "VolumeOrder", "Accept"),
+    (3, "Release", "watch"),
+    (3, "Progress", "scores"),
+    (3, "RolloutChange", "Score"),
+    (3, "RolloutChange", "Condemn"),
+    (3, "Ties", "silent_proxies"),
+    (3, "EventKind", "ProxySilent"),
+    (3, "EventKind", "ProxyCleared"),
 ];
 
 /// The version of this program.

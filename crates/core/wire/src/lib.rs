@@ -18,6 +18,7 @@ mod routes;
 mod seal;
 pub mod shared_tasks;
 mod timing;
+mod totals;
 mod user;
 mod volume;
 
@@ -39,6 +40,7 @@ pub use report::{
 pub use routes::RouteTable;
 pub use seal::{Evidence, FolderId, Holds, Listing, Seal, Trace};
 pub use timing::{Calls, Caveat, Doubt, Remark};
+pub use totals::Totals;
 pub use user::UserNumber;
 pub use volume::{
     Checksum, Checksums, Holdings, ReadOrder, Removal, Source, VolumeDisk, VolumeId, VolumeUse,
