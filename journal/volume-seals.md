@@ -45,4 +45,7 @@ It replaces the notes and marks, the marker files, the keeper's `vacated` file a
 
 ## Cost
 
-COSTS
+- A command after any change to a stopped replica's files.
+- A walk and a sync at each stop, and a walk at each start. Each start and end also syncs a small file.
+- One report a minute from each host with running volumes: 833 a second if all of 50,000 hosts have some. It changes no assignment. This was not run at that size.
+- A spool that was never seen drained, and is emptied by its program while no agent watches, waits if its task then ends. Release 0.5 started it if the keeper saw that end.
