@@ -348,6 +348,7 @@ mod tests {
             sources: Vec::new(),
             roll_call: 0,
             freeze_batch: false,
+            volume_disk: None,
         }
     }
 

@@ -27,6 +27,7 @@ use crate::{
     logs,
     machine::Machine,
     metrics::Metrics,
+    origin::Origin,
     ports, predecessor,
     probe::Prober,
     questions,
@@ -104,14 +105,14 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let (_lock, earlier) = take_folder(&folder, &cluster).await?;
     let shutdown = signal(SignalKind::user_defined1())?;
     let records = Record::load_all(&folder)?;
-    let mut place = Place::open(options.volume_dir.as_deref(), &host, &folder, dir.path())?;
+    let mut place =
+        Place::open(options.volume_dir.as_deref(), &host, &folder, (dir.path(), has_new_key))?;
 
     let adopting = !folder::try_numbered(&folder.tasks())?.is_empty();
     let in_use = earlier.as_ref().filter(|_| adopting).map(|setup| setup.otlp_port);
     let otlp = ports::claim_for_spans(in_use, options.ports)?;
     let isolation =
         set_up(&options, &folder, &mut place, earlier, (dir.path(), cluster.clone(), otlp.port))?;
-    let volumes = Volumes::new(place, &cluster);
 
     logs::mend_all(&folder);
     let launcher = launcher(&options, host).await?;
@@ -160,7 +161,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         isolation,
         guard.clone(),
         launcher,
-        (volumes, router, SpentCopy::load(dir.path(), &cluster)),
+        (Volumes::new(place, &cluster), router, SpentCopy::load(dir.path(), &cluster)),
     )?;
     let parts = Parts {
         folder,
@@ -207,6 +208,7 @@ fn set_up(
     }
     predecessor::leave_name(folder, &cluster);
     place.note_groups(&Groups { key: folder.key(), home: home.clone() });
+    Origin::of(data_dir).note(folder.root());
     let data_dir = data_dir.to_owned();
     let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port };
     let written = folder::store(&folder.setup(), &setup);
@@ -232,6 +234,7 @@ fn check_no_twin(options: &Options, name: &HostName, token: &JoinToken) -> anyho
 fn find_folder(options: &Options, host: &HostName, cluster: &str) -> anyhow::Result<Folder> {
     let data_dir = &options.node.data_dir;
     let folder = Folder::find(options.task_dir.as_deref(), host, data_dir, Some(cluster))?;
+    Origin::of(data_dir).check(folder.root())?;
     if folder::load_if_any::<Setup>(&folder.setup())?.is_some_and(|it| it.cluster != cluster) {
         let saved = Markers::read(&folder).and_then(|it| it.add_to(data_dir));
         saved.context("cannot copy the markers of this host's volumes to its data folder")?;

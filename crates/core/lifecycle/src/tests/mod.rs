@@ -157,6 +157,7 @@ impl Host {
             tasks: (first..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),
             roll_call: self.roll_call,
             freeze_batch: false,
+            volume_disk: None,
         });
         self.wait(0)
     }
@@ -542,8 +543,14 @@ fn restored_servers_hear_again_of_an_end_that_only_the_old_ones_confirmed() {
 
 fn with_volume(held: bool) -> TaskAssignment {
     let id = "job.0.7".parse().unwrap();
-    let volume =
-        Some(VolumeUse { id, must_exist: true, moved_from: Vec::new(), held, source: None });
+    let volume = Some(VolumeUse {
+        id,
+        must_exist: true,
+        moved_from: Vec::new(),
+        held,
+        source: None,
+        evidence: Default::default(),
+    });
     TaskAssignment { volume, ..task(Class::Reserved, false) }
 }
 
