@@ -30,6 +30,22 @@ So the hosts' misses are added only up to the number of requests that the caller
 
 Letting the callers' counts stand in for a dead agent's was rejected. It needs the share of the traffic that passes no proxy, and the gap hides that.
 
+## What went wrong first
+
+- A router that lost its last caller just stopped reporting. When the next batch job's caller landed on that host, the router was called silent for a second. Its last report now says that it serves no job.
+- Each side's gap was filled at that side's own rate. A gateway that was dead throughout had no rate, so direct traffic alone made the promise kept. Both sides now use the higher rate.
+
+## Measured
+
+Single runs of a debug build, on four shared CPUs:
+
+| Fault | The client's misses | The bounds | Shown in `status` |
+|---|--:|--:|--:|
+| None, through a deploy | 0 of 1,725 | 0 to 0 | |
+| One of two agents dead for 7 s, while its replica failed every request | 135 of 1,208 | 0 to 303 | Not timed |
+| The only gateway paused for 4 s | 2 of 2,066 | 0 to 424 | 2.2 s |
+| The same gateway then killed for 10 s | 425 of 2,491 | 0 to 1,018 | 1.9 s |
+
 ## Costs
 
 - A short period with any gap is `unknown`. That includes a service's first minutes, if its first second was not covered.

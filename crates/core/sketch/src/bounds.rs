@@ -189,7 +189,9 @@ impl Summary {
 fn at_worst(target: Target, hosts: Seen, callers: Option<Seen>, may_count_more: bool) -> Spending {
     let served = hosts.requests.tally_of_quantile(target);
     let counted = hosts.requests.promised(&served, hosts.unread);
-    let mut unseen = hosts.unseen(hosts.rate(), counted.saturating_sub(served.judged));
+    // A side that was away throughout has no rate of its own, and one TCP connection carries many requests.
+    let rate = hosts.rate().max(callers.map_or(0.0, |it| it.rate()));
+    let mut unseen = hosts.unseen(rate, counted.saturating_sub(served.judged));
     let (mut missed, mut requests) = (served.missed, counted);
     if let Some(callers) = callers {
         let called = callers.requests.tally_of_quantile(target);
@@ -200,8 +202,6 @@ fn at_worst(target: Target, hosts: Seen, callers: Option<Seen>, may_count_more: 
         missed = missed.max(called.missed.saturating_add(missed.min(hosts_alone)));
         let most = if may_count_more { counted.saturating_add(called.missed) } else { u64::MAX };
         requests = counted.max(called.judged.min(most));
-        // A TCP connection is one call, and may carry all of the hosts' requests.
-        let rate = callers.rate().max(if unjudged > called.judged { hosts.rate() } else { 0.0 });
         unseen = unseen.saturating_add(callers.unseen(rate, 0)).saturating_add(callers.unread);
     }
     // A merge may have dropped the counts of a target.

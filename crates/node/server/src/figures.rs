@@ -34,7 +34,7 @@ pub fn is_unheard(job: &Job, recent: &Excerpt) -> bool {
 /// `None` if no request of the job was counted.
 pub fn measured(job: &Job, recent: &Excerpt) -> Option<Measured> {
     let (served, called) = (recent.of(job.id), recent.of(called(job.id)));
-    let callers = (called.seconds > 0).then(|| seen(&called));
+    let callers = (called.seconds > 0 || !job.silent_proxies().is_empty()).then(|| seen(&called));
     let bounds = Bounds::of(seen(&served), callers, names_spans(job));
     figures(job, served, None, bounds.filter(|_| job.spec().template.promise.is_some()))
 }

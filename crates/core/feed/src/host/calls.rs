@@ -62,6 +62,10 @@ impl Calls {
         }
     }
 
+    pub fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
     fn cores(&self, now: Mono) -> f64 {
         self.cores.0 * (1.0 - now.since(self.cores.1).div_duration_f64(CPU_AVERAGED)).max(0.0)
     }

@@ -278,7 +278,8 @@ impl HostFeed {
     /// windows go up with the next sketches.
     pub fn push_calls(&mut self, now: Mono, worker: u64, report: Option<RouterReport>) {
         let Some(mut report) = report else { return self.calls.handle_gone(now, worker) };
-        if !report.jobs.is_empty() {
+        // Its last word is that it serves no job, so that its silence then means nothing.
+        if !report.jobs.is_empty() || self.calls.has_jobs() {
             let jobs = std::collections::BTreeSet::from_iter(report.jobs.iter().copied());
             report.calls.proxies = [(self.hello.host.clone(), Vec::from_iter(jobs))].into();
         }

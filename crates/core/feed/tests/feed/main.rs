@@ -8,6 +8,7 @@ mod damage;
 mod fleet;
 mod overload;
 mod owing;
+mod proxies;
 mod splits;
 mod times;
 mod windows;

@@ -55,6 +55,14 @@ fn a_gap_of_seconds_leaves_a_minute_unknown_and_a_month_kept() {
 }
 
 #[test]
+fn a_side_that_was_away_throughout_may_have_had_as_many_requests_as_the_other() {
+    let (all, none) = (requests(60_000, 0, 0), requests(0, 0, 0));
+    let (whole, away) = (seen(&all, 60, 0), seen(&none, 60, 60));
+    assert_eq!([kept(whole, Some(away)), kept(away, Some(whole))], [None; 2]);
+    assert_eq!(kept(whole, Some(seen(&none, 60, 0))), Some(true));
+}
+
+#[test]
 fn a_gap_is_as_long_in_a_months_report_of_a_job_that_ran_for_an_hour() {
     let all = requests(100 * 3599, 0, 0);
     let hour = Seen { seconds: MONTH, ..seen(&all, 3600, 1) };
