@@ -48,7 +48,7 @@ async fn answering(answer: impl Into<Bytes>) -> Rig {
     before(rig, 100, &[])
 }
 
-async fn http2(rig: &Rig) -> h2::client::SendRequest<Bytes> {
+pub async fn http2(rig: &Rig) -> h2::client::SendRequest<Bytes> {
     let stream = TcpStream::connect(rig.address).await.unwrap();
     let (client, connection) = h2::client::handshake(stream).await.unwrap();
     tokio::spawn(connection);
@@ -183,6 +183,16 @@ async fn answers_that_take_no_body_have_none_over_http2() {
         assert!(answer.headers().contains_key("date"));
         assert!(answer.into_body().data().await.is_none());
     }
+}
+
+#[tokio::test]
+async fn fields_that_clients_put_up_with_are_mended() {
+    let head = "HTTP/1.1 200 OK\r\nA: 1\r\n 2\r\nB : 3\r\nC D: 4\r\nTransfer-Encoding: chunked";
+    let rig = answering(format!("{head}\r\n\r\n0\r\nConnection: close\r\nSum: 6\r\n\r\n")).await;
+    let caller = rig.caller(true);
+    let (head, body) = caller.send(caller.to("GET", "/"), text("")).await.into_parts();
+    assert_eq!([&head.headers["a"], &head.headers["b"]], ["1 2", "3"]);
+    assert_eq!(body.collect().await.unwrap().trailers().unwrap()["sum"], "6");
 }
 
 #[tokio::test]
