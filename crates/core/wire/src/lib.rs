@@ -15,6 +15,7 @@ mod load_test;
 mod protection;
 mod report;
 mod routes;
+mod seal;
 pub mod shared_tasks;
 mod timing;
 mod totals;
@@ -37,7 +38,10 @@ pub use report::{
     SECRETS_WITHOUT_ROOT, Strays, TaskStatus,
 };
 pub use routes::RouteTable;
+pub use seal::{Evidence, FolderId, Holds, Listing, Seal, Trace};
 pub use timing::{Calls, Caveat, Doubt, Remark};
 pub use totals::Totals;
 pub use user::UserNumber;
-pub use volume::{Checksum, Checksums, Holdings, ReadOrder, Removal, Source, VolumeId, VolumeUse};
+pub use volume::{
+    Checksum, Checksums, Holdings, ReadOrder, Removal, Source, VolumeDisk, VolumeId, VolumeUse,
+};

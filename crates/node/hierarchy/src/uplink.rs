@@ -165,6 +165,7 @@ impl Uplink {
                 sources: Vec::new(),
                 roll_call: 0,
                 freeze_batch: false,
+                volume_disk: None,
             };
             session.assignments.send_replace(Some(Arc::new(nothing)));
             session.refuse(advice);
@@ -199,6 +200,11 @@ impl Uplink {
     /// See [`HostFeed::push_strays`].
     pub fn strays(&self, strays: Strays) {
         self.shared.change(|state| state.feed.push_strays(strays));
+    }
+
+    /// Reports a seal that has been stored in its folder.
+    pub fn seal(&self, id: tailbound_wire::VolumeId, seal: tailbound_wire::Seal) {
+        self.shared.change(|state| state.feed.push_seal(id, seal));
     }
 
     /// See [`HostFeed::handle_alive`].
