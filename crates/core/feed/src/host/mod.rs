@@ -207,6 +207,11 @@ impl HostFeed {
         self.reports.push_cpu_time(time);
     }
 
+    /// Replaces any unconfirmed seal of the same folder.
+    pub fn push_seal(&mut self, id: tailbound_wire::VolumeId, seal: tailbound_wire::Seal) {
+        self.reports.push_seal(id, seal);
+    }
+
     /// Replaces any unconfirmed count of the tasks that the assignment does not name.
     pub fn push_strays(&mut self, strays: Strays) {
         self.reports.push_strays(strays);
@@ -278,7 +283,8 @@ impl HostFeed {
     /// windows go up with the next sketches.
     pub fn push_calls(&mut self, now: Mono, worker: u64, report: Option<RouterReport>) {
         let Some(mut report) = report else { return self.calls.handle_gone(now, worker) };
-        if !report.jobs.is_empty() {
+        // Its last word is that it serves no job, so that its silence then means nothing.
+        if !report.jobs.is_empty() || self.calls.has_jobs() {
             let jobs = std::collections::BTreeSet::from_iter(report.jobs.iter().copied());
             report.calls.proxies = [(self.hello.host.clone(), Vec::from_iter(jobs))].into();
         }

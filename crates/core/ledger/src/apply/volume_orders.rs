@@ -1,7 +1,7 @@
 //! Operators' orders about volumes.
 
-use tailbound_model::{HostName, JobKey};
-use tailbound_wire::{Source, VolumeId};
+use tailbound_model::{HostName, JobKey, Version};
+use tailbound_wire::{Phase, Source, VolumeId};
 
 use super::volumes::no_volumes;
 use crate::{
@@ -32,7 +32,28 @@ impl Ledger {
             VolumeOrder::Move { replica, to, serial, unverified } => {
                 self.move_volumes((job, *replica), to, *serial, *unverified)
             }
+            VolumeOrder::Accept { replica } => self.accept_volumes(job, *replica),
         }
+    }
+
+    /// The word of an operator whose replica runs would be used up only by some later loss.
+    fn accept_volumes(&mut self, job: &JobKey, replica: u32) -> Result<(), Refusal> {
+        let home = self.volumes.home(job, replica).cloned();
+        let mut home = home.ok_or_else(|| no_volumes(job, Some(replica)))?;
+        if self.users_of(&home).any(|task| matches!(task.phase, Some(Phase::Running { .. }))) {
+            return Err(Refusal::InUse(format!(
+                "replica {replica} of {job} was last known to run on {}, so it waits for nothing; to \
+                 change its files, run `tailbound stop {job} --wait` first",
+                self.host(home.host).name()
+            )));
+        }
+        // A folder that was found may have been accepted by another cluster, with a longer log.
+        let last = home.evidence.seal.as_ref().map(|it| it.accepted).unwrap_or_default();
+        let next = Version { index: last.index.saturating_add(1), ..last };
+        home.evidence.accepted = Some(self.version.max(next));
+        self.record_volume(&home, "were accepted as they are");
+        self.update(home);
+        Ok(())
     }
 
     /// A process that a restore made the ledger forget has its volumes as much as a task has. On a
@@ -41,6 +62,7 @@ impl Ledger {
         let (replica, vouches) = match order {
             VolumeOrder::Remove { replica, .. } => (*replica, false),
             VolumeOrder::RemoveSpare { replica, .. } => (Some(*replica), false),
+            VolumeOrder::Accept { replica } => (Some(*replica), false),
             VolumeOrder::Abandon { replica } | VolumeOrder::Move { replica, .. } => {
                 (Some(*replica), true)
             }
@@ -189,6 +211,7 @@ impl Ledger {
             if !unverified {
                 self.check_comparable(home)?;
                 self.check_unrivalled(home)?;
+                self.check_not_starting(home)?;
             }
             self.repeat_move(home, unverified);
             return Ok(());
@@ -237,7 +260,7 @@ impl Ledger {
             true => (CopyState::Unconfirmed(Some(arrival)), chosen.used_in),
             false => (CopyState::Arriving(arrival), last_used_in),
         };
-        let moved = Volume { id, host, on_disk, state, used_in, ..chosen };
+        let moved = Volume { id, host, on_disk, state, used_in, ..chosen.unaccepted() };
         self.record_volume(
             &moved,
             if unverified { "were moved here, unverified" } else { "were moved here" },
@@ -256,16 +279,31 @@ impl Ledger {
             if unverified {
                 self.record_volume(&home, "are to be used unverified");
             }
-            // A task that has the earlier checksum may start before its host hears of this order.
-            let may_start =
-                matches!(source, Source::Read(_)) && self.users_of(&home).next().is_some();
-            if unverified || may_start {
+            if unverified || self.may_start_on_copy(&home) {
                 self.release_source(&home, false);
             }
             let source = if unverified { Source::Unverified } else { Source::Reading };
             home = home.with_arrival(Some(Move { from, source, ordered: self.version }));
         }
         self.update(home);
+    }
+
+    /// A task that has the earlier checksum may start before its host hears that there is to be another.
+    /// For a held replica the order has another purpose: it confirms the place.
+    fn check_not_starting(&self, home: &Volume) -> Result<(), Refusal> {
+        if self.cluster_version() < 3 || self.is_held(home) || !self.may_start_on_copy(home) {
+            return Ok(());
+        }
+        Err(Refusal::InUse(format!(
+            "the replica may start at any moment on a copy of what its source held before; run \
+             `tailbound stop {} --wait` first",
+            home.id.job
+        )))
+    }
+
+    fn may_start_on_copy(&self, home: &Volume) -> bool {
+        home.arrival().is_some_and(|it| matches!(it.source, Source::Read(_)))
+            && self.users_of(home).next().is_some()
     }
 
     /// A move since the restore gave this home the highest number. Once it is confirmed, that would
