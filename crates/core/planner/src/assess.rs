@@ -182,10 +182,9 @@ impl<'a> Survey<'a> {
         let release = job.baseline().filter(serves_alone).unwrap_or(&job.current);
         let (count, model) = (job.current.replicas.max(release.replicas), Model::of(release));
         let (rate, cores) = (even_rate(promise, count), Self::least_host(replicas.iter()));
-        let (whole, has_dependencies) =
-            ((promise.rate as f32, count), !self.ledger.dependencies(job).is_empty());
-        let is_supported =
-            model.is_some_and(|it| it.supports_in_all(whole, cores, has_dependencies));
+        let is_supported = model.is_some_and(|model| {
+            model.supports(promise.rate as f32 / self.together(job, model, count, cores), cores)
+        });
         let is_vouched = is_supported && job.vouched >= Some(release.version);
         if is_vouched && state != PromiseState::Probation {
             let needed = model.and_then(|model| model.cores(rate)).map_or(0.0, |cores| cores.low);

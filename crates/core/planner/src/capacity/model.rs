@@ -158,20 +158,16 @@ impl<'a> Model<'a> {
         self.proofs(cores).map(|point| point.served(serving)).reduce(f32::max)
     }
 
-    /// Whether the evidence supports `rate` for `count` replicas together. Replicas that share a limit
-    /// add nothing to each other until they have been seen to. They may if they `have_dependencies`.
-    pub(crate) fn supports_in_all(
-        self,
-        (rate, count): (f32, u32),
-        cores: f32,
-        have_dependencies: bool,
-    ) -> bool {
-        let Some(proof) = self.proof(cores) else { return false };
-        // Earlier releases kept no total, but their traffic reached every replica.
-        let is_unknown = proof.origin == Origin::Traffic && proof.total == 0.0;
-        let adds_up = is_unknown || !have_dependencies && !proof.mostly_waits();
-        let served = self.served(cores, count).filter(|_| !adds_up);
-        self.supports(rate / served.map_or(count as f32, |served| served / proof.rate), cores)
+    /// How many times one replica's rate `count` of them can be relied on for. Replicas that share a limit
+    /// add nothing to each other until they have been seen to. They may share one if they `have_dependencies`.
+    pub(crate) fn together(self, count: u32, cores: f32, have_dependencies: bool) -> f32 {
+        let may_share = |proof: &&Point| {
+            // Earlier releases kept no total, but their traffic reached every replica.
+            let has_total = proof.origin != Origin::Traffic || proof.total > 0.0;
+            has_total && (have_dependencies || proof.mostly_waits())
+        };
+        let seen = self.proof(cores).filter(may_share).zip(self.served(cores, count));
+        seen.map_or(count as f32, |(proof, served)| served / proof.rate)
     }
 
     fn proofs(self, cores: f32) -> impl DoubleEndedIterator<Item = &'a Point> {

@@ -26,6 +26,8 @@ pub struct Capacity {
     pub proven: Option<f32>,
     /// The replicas that serve at the worst: all, or with three or more, those left by a lost host.
     pub serving: u32,
+    /// The low end for the whole service. Replicas that may share a limit do not add up.
+    pub low: f32,
     /// What sets the high end, once a miss has shown it or the range is narrow.
     pub limit: Option<Limit>,
     /// What was measured of one replica.
@@ -87,10 +89,16 @@ impl<'a> Survey<'a> {
             each,
             proven: model.served(room.low, serving).filter(|_| !self.may_fail_unseen(job)),
             serving,
+            low: each.low * self.together(job, model, serving, room.low),
             limit: model.ceiling(room.high).map(|(_, limit)| limit).filter(is_known),
             points: model.points().to_vec(),
             curve: rates.filter_map(|rate| Some((rate, model.tail(rate, room.low)?))).collect(),
         })
+    }
+
+    /// See [`Model::together`].
+    pub(crate) fn together(&self, job: &Job, model: Model, count: u32, cores: f32) -> f32 {
+        model.together(count.max(1), cores, !self.ledger.dependencies(job).is_empty())
     }
 
     /// How many replicas `rate` needs, at the least and to be safe. Either may be unknown.
@@ -120,7 +128,7 @@ impl<'a> Survey<'a> {
                 "none of the {promised} requests a second that it promises is proven yet"
             );
         };
-        let likely = model.rate(cores).low * replicas as f32;
+        let likely = model.rate(cores).low * self.together(job, model, replicas, cores);
         let beyond = match likely > 1.05 * proven {
             true => format!(", with an estimate of {}", whole(likely)),
             false => String::new(),

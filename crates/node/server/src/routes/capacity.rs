@@ -59,7 +59,8 @@ fn view<'a>(survey: &Survey<'a>, job: &'a Job, asked: Option<u64>) -> Capacity {
     let millis = |share: f32| known(share * target.as_secs_f32() * 1e3);
     let rate = asked.unwrap_or(promise.rate);
     let [least, enough] = survey.replicas_needed(job, &capacity, rate as f32);
-    view.rate = RateRange { low: whole(capacity.each.low), high: whole(capacity.each.high) };
+    view.rate =
+        RateRange { low: known(capacity.low).map(f64::floor), high: whole(capacity.each.high) };
     view.proven_rate = capacity.proven.and_then(known).map(f64::floor);
     view.limit = capacity.limit.map(|limit| limit.to_string());
     view.serving = capacity.serving;
