@@ -18,7 +18,7 @@ use tailbound_model::{HostName, Incarnation, Mono, UnixMillis};
 use crate::{Beacon, Echo, TimeAnswer, Timing};
 
 const NANOS_PER_MILLI: i64 = 1_000_000;
-const NANOS_PER_SECOND: i64 = 1_000 * NANOS_PER_MILLI;
+pub(crate) const NANOS_PER_SECOND: i64 = 1_000 * NANOS_PER_MILLI;
 
 /// A server whose own clock is this close to the fleet's uses its own, which has no network jitter.
 const AGREEMENT: i64 = 100 * NANOS_PER_MILLI;
@@ -31,7 +31,10 @@ const SMALLEST_STEP: i64 = 2 * NANOS_PER_MILLI;
 /// that is short of CPU can get every beacon late for many seconds on end.
 const PERIOD: Duration = Duration::from_secs(30);
 /// A silent server keeps its vote this long, so that an outage does not hand time to a wrong clock.
-const MEMORY: Duration = Duration::from_secs(600);
+pub(crate) const MEMORY: Duration = Duration::from_secs(600);
+
+/// A beacon whose way to the relays and back takes longer than this says that theirs are late too.
+const LATE: Duration = Duration::from_secs(1);
 
 /// How often a host repeats its question while it is in doubt.
 const ASK_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,7 +42,7 @@ const ASK_INTERVAL: Duration = Duration::from_millis(500);
 /// Maps one machine's monotonic clock to fleet time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetTime {
-    offset: i64,
+    pub(crate) offset: i64,
 }
 
 impl FleetTime {
@@ -83,6 +86,8 @@ struct ServerClock {
     highest_before: i64,
     /// Its start, and the mapping from that start's own monotonic clock to its wall clock.
     replica: (Incarnation, FleetTime),
+    /// When its latest beacon was sent, by its own monotonic clock.
+    sent: Mono,
     /// The most that the offset can be, if a round trip has shown that since the doubt arose.
     ceiling: Option<i64>,
     /// When its latest beacon was sent, if that asked for an echo.
@@ -114,6 +119,8 @@ pub struct FleetClock {
     is_learned: bool,
     /// When to ask next, while beacons say that `time` is ahead.
     ask_at: Option<Mono>,
+    /// When a server sent the latest of its beacons that a relay has passed back.
+    relayed: Option<Mono>,
 }
 
 impl FleetClock {
@@ -128,6 +135,7 @@ impl FleetClock {
             is_agreed: false,
             is_learned: false,
             ask_at: None,
+            relayed: None,
         }
     }
 
@@ -150,7 +158,7 @@ impl FleetClock {
     pub fn timing(&self) -> Timing {
         let echo = |it: &ServerClock| Some(Echo { replica: it.replica.0, sent: it.asked? });
         let echoes = self.servers.values().filter_map(echo).collect();
-        Timing { held_ms: 0, asks: self.ask_at.is_some(), echoes }
+        Timing { asks: self.ask_at.is_some(), echoes, ..Timing::default() }
     }
 
     /// The node's own wall clock.
@@ -213,11 +221,17 @@ impl FleetClock {
         replica: Incarnation,
         beacons: &[Beacon],
     ) {
-        if beacons.iter().any(|beacon| beacon.replica == replica) {
+        if let Some(ours) = beacons.iter().find(|beacon| beacon.replica == replica) {
+            self.relayed = self.relayed.max(Some(ours.sent.min(now)));
             self.note(now, beacons);
             beacons.iter().for_each(|beacon| self.note_echo(replica, beacon));
             self.follow(now, own, beacons);
         }
+    }
+
+    /// Whether no relay brings a server its peers' beacons promptly, so that it must fetch them.
+    pub fn lacks_beacons(&self, now: Mono) -> bool {
+        self.relayed.is_none_or(|sent| now.since(sent) > LATE)
     }
 
     /// Takes beacons that were all made after `asked`, this server's own among them.
@@ -246,14 +260,17 @@ impl FleetClock {
                 highest: offset,
                 highest_before: offset,
                 replica,
+                sent: beacon.sent,
                 ceiling: None,
                 asked,
             };
             match self.servers.get_mut(&beacon.name) {
+                // One that was overtaken would bring back a clock that has been corrected since.
+                Some(clock) if clock.replica.0 == beacon.replica && beacon.sent < clock.sent => {}
                 Some(clock) if clock.was_set_back(replica.1) => *clock = new,
                 Some(clock) if now.since(clock.period_began) < PERIOD => {
                     (clock.highest, clock.replica) = (clock.highest.max(offset), replica);
-                    clock.asked = asked;
+                    (clock.asked, clock.sent) = (asked, beacon.sent);
                 }
                 Some(clock) => *clock = ServerClock { highest_before: clock.highest, ..new },
                 None => drop(self.servers.insert(beacon.name.clone(), new)),

@@ -20,6 +20,7 @@ mod load;
 mod message;
 mod question;
 mod relay;
+mod relay_clocks;
 
 pub use attachment::{Attachment, HOST_PATIENCE, Quality, RELAY_PATIENCE};
 pub use backoff::Backoff;
@@ -30,9 +31,9 @@ pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
 pub use host::{HostEvent, HostFeed, Lease, Spill, Unsent};
 pub use hub::{
-    Account, Checkpoint, Excerpt, Header, Hearsay, History, HistoryCounts, HistoryPiece, Joiner,
-    Measured, Named, Reading, Recent, Request, SILENT_AFTER, Service, Shelf, Slice, Snapshot,
-    Spell, Stored, Tier, Tracker, TrackerEvent, Verdicts, Window, Worst,
+    Account, Breaches, Checkpoint, Excerpt, Header, Hearsay, History, HistoryCounts, HistoryPiece,
+    Joiner, Measured, Named, Reading, Recent, Request, SILENT_AFTER, Service, Shelf, Slice,
+    Snapshot, Spell, Stored, Tier, Tracker, TrackerEvent, Verdicts, Window, Worst,
 };
 pub use load::{Load, Probe};
 pub use message::{
@@ -45,4 +46,5 @@ pub use relay::{
     Backlog, Child, Envelope, LIMIT_INTERVAL, Lag, MERGE_INTERVAL, Merger, PROBE_INTERVAL, Pace,
     Router, Topic,
 };
+pub use relay_clocks::RelayClocks;
 pub use tailbound_routing::RouterReport;

@@ -359,6 +359,8 @@ pub struct Timing {
     pub asks: bool,
     /// The beacons that asked for that, and had arrived before this one was sent.
     pub echoes: Vec<Echo>,
+    /// In a top relay's [`Up::Beacons`], that relay's wall clock; or 0.
+    pub relay_wall: UnixMillis,
 }
 
 /// How complete a replica's latency history is.

@@ -298,7 +298,7 @@ impl Uplink {
 
     /// See [`HostFeed::resume_time`].
     pub fn resume_clock(&self, earlier: FleetTime) {
-        self.shared.state.lock().feed.resume_time(earlier);
+        self.shared.state.lock().feed.resume_time(clock::now(), earlier);
     }
 
     /// The host's assignment: `None` until the leader has registered this start, then ever newer.

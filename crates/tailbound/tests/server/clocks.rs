@@ -28,6 +28,25 @@ fn restart_with_clock(cluster: &mut Cluster, server: &str, offset: &str) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_only_server_goes_by_its_relays_clock_when_its_own_has_leapt() {
+    let mut cluster = hollow_cluster(1, 1).await;
+    let api = Api::of(&cluster, "server-1");
+    let mut tokens = Vec::new();
+    for (name, ttl) in [("brief", 1), ("good", 900)] {
+        let wanted = format!(r#"{{"name": "{name}", "role": "admin", "ttl_seconds": {ttl}}}"#);
+        let issued =
+            api.header("Idempotency-Key", name).until(200, "POST /v1/tokens", &wanted).await;
+        tokens.push(api.token(issued["token"].as_str().unwrap()));
+    }
+    tokens[0].until(401, "GET /v1/jobs", "").await;
+    for offset in ["+1h", "-1h"] {
+        restart_with_clock(&mut cluster, "server-1", offset);
+        tokens[1].until(200, "GET /v1/jobs", "").await;
+        tokens[0].until(401, "GET /v1/jobs", "").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_server_whose_clock_is_behind_takes_no_expired_token() {
     let mut cluster = hollow_cluster(3, 1).await;
     let api = Api::of(&cluster, "server-2");

@@ -4,6 +4,7 @@ mod allowance;
 mod calls;
 mod inherited;
 mod lease;
+mod lived;
 pub(crate) mod outbox;
 mod replicas;
 mod reports;
@@ -188,7 +189,9 @@ impl HostFeed {
     }
 
     /// Takes the last agent's [`HostFeed::learned_time`], which holds until a server is heard.
-    pub fn resume_time(&mut self, earlier: FleetTime) {
+    pub fn resume_time(&mut self, now: Mono, earlier: FleetTime) {
+        // The second that is open may have begun just before.
+        self.outbox.lived.follow_another(earlier.second(now).saturating_sub(1));
         self.clock.resume(earlier);
     }
 

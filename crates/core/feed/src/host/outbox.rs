@@ -12,6 +12,7 @@ use tailbound_model::{HostName, Incarnation, Mono};
 use super::{
     allowance::Allowance,
     inherited::{Spill, Unsent},
+    lived::Lived,
     replicas::Replicas,
     resends::{FULL_BURST, RESEND_AFTER},
 };
@@ -90,6 +91,7 @@ pub(super) struct Outbox {
     /// See [`crate::Load::is_large`].
     pub is_relay_large: bool,
     last_sequence: u64,
+    pub lived: Lived,
     /// Whether any delta still has a guessed date.
     has_guessed: bool,
     /// The delta after the last that listed tasks.
@@ -147,6 +149,9 @@ impl Outbox {
         windows: Vec<JobWindow>,
         resending: Vec<(Incarnation, Range<u64>)>,
     ) {
+        if let Some(second) = closed.filter(|_| clock.learned().is_some()) {
+            self.lived.close(second);
+        }
         // Until a replica knows that the host's last tasks are gone, it expects them in every second.
         // They may be those of an earlier start.
         let expected = closed.is_some() && self.counted < self.first_idle.max(1);
@@ -160,6 +165,7 @@ impl Outbox {
             }
             let tasks = u64::from(tasks);
             let shares = [measured, spans_measured].map(|share| (share * 1000.0).round() as u64);
+            let shares = if self.lived.is_repeated(second) { [0, 0] } else { shares };
             if tasks == 0 && shares != [0, 0] {
                 let [measured, spans_measured] = shares;
                 vouches.push(Vouch { second, job, measured, spans_measured });

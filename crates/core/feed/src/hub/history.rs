@@ -8,7 +8,6 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use tailbound_model::{HostName, Incarnation, JobId, Mono};
 
 use super::{
-    breach::Breaches,
     checkpoint::{Checkpoint, Header},
     corrections::Corrections,
     dedup::Dedup,
@@ -21,8 +20,8 @@ use super::{
     totals::Total,
 };
 use crate::{
-    ALL_BATCH, Beacon, Bundle, Cell, Contributor, Down, FloorOrder, Progress, ToHost, Vouch,
-    WindowQuery, bundle::MAX_AHEAD_SECONDS,
+    ALL_BATCH, Beacon, Bundle, Cell, Contributor, Down, Progress, ToHost, Vouch, WindowQuery,
+    bundle::MAX_AHEAD_SECONDS,
 };
 
 /// By this many seconds after its start, a window lacks only what was lost or is very late.
@@ -61,7 +60,6 @@ pub struct History {
     state: Snapshot,
     /// What the ledger adds to the rosters, from each of the latest seconds on.
     running: BTreeMap<u64, Running>,
-    breaches: Breaches,
     comparison: Comparison,
     standoff: Standoff,
     /// The history as it was when a peer was chosen, while that one's is on its way.
@@ -115,7 +113,6 @@ impl History {
             },
             inherited: false,
             running: BTreeMap::new(),
-            breaches: Breaches::default(),
             comparison: Comparison::default(),
             standoff: Standoff::default(),
             copying: None,
@@ -218,7 +215,6 @@ impl History {
         };
         let mut corrections = Corrections::default();
         for one in &contributors {
-            one.bad.iter().for_each(|window| self.breaches.handle_bad(*window, &one.host));
             if let Some((second, jobs)) = one.closes.as_ref().filter(|it| it.0 <= horizon) {
                 books.close(one, (*second, jobs), &resending, &mut corrections);
             }
@@ -287,18 +283,21 @@ impl History {
         }
     }
 
-    /// Settles old windows, and yields the floors to order. Call it a few times a second.
-    pub fn poll(&mut self, now_second: u64) -> Vec<(HostName, FloorOrder)> {
+    /// Settles old windows. Call it a few times a second.
+    pub fn poll(&mut self, now_second: u64) {
         if self.copying.is_none() {
             self.replay(now_second);
         }
         self.settle(now_second);
-        let Snapshot { books, store } = &self.state;
-        let (orders, due) = (self.breaches.poll(now_second, store, &books.rosters), books.settled);
+        let due = self.settled();
         if !self.is_filling() && due > self.totalled {
             self.add_to_totals(due);
         }
-        orders.into_iter().collect()
+    }
+
+    /// The last second whose silent hosts have been noted.
+    pub fn settled(&self) -> u64 {
+        self.state.books.settled
     }
 
     fn replay(&mut self, now_second: u64) {

@@ -1,4 +1,4 @@
-//! A replica's end of the feed: the [`Tracker`] serves the urgent channel, and [`History`] the bulk channel.
+//! A replica's end of the feed: the [`Tracker`] serves the urgent channel, and [`Breaches`] and [`History`] the bulk channel.
 
 mod breach;
 mod checkpoint;
@@ -19,6 +19,7 @@ mod stored;
 mod totals;
 mod tracker;
 
+pub use breach::Breaches;
 pub use checkpoint::{Checkpoint, Header};
 pub use hearing::{Hearsay, SILENT_AFTER};
 pub use history::{History, HistoryCounts};

@@ -23,7 +23,7 @@ use crate::{Cell, callee_of};
 
 const MINUTE: u64 = 60;
 const SECONDS_KEPT: u64 = 2 * 3600;
-/// Even over the budget, since breaches and the fleet summary are worked out from seconds.
+/// Even over the budget, since the fleet summary is worked out from seconds.
 const SECONDS_ALWAYS_KEPT: u64 = 45;
 const MINUTES_KEPT: u64 = 24 * 3600;
 /// Seconds and minutes share this budget, and the oldest seconds make way as minutes accumulate.

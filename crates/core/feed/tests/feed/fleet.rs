@@ -57,6 +57,7 @@ pub struct Replica {
     pub id: Incarnation,
     pub tracker: Tracker,
     pub history: History,
+    breaches: Breaches,
     pub reachable: bool,
     pub skew_seconds: i64,
     pub events: Vec<TrackerEvent>,
@@ -143,6 +144,7 @@ impl Fleet {
             id,
             tracker,
             history,
+            breaches: Breaches::default(),
             reachable: true,
             skew_seconds: 0,
             events,
@@ -288,6 +290,7 @@ impl Fleet {
                         replica.swamped = replica.swamped.map(|resent| resent + 1);
                     }
                     Up::Bundle(bundle) | Up::Resent(_, bundle) => {
+                        replica.breaches.handle_bundle(second, &bundle);
                         for receipt in replica.history.handle_bundle(second, bundle) {
                             self.send(Packet::ToRelay(relay, receipt));
                         }
@@ -333,7 +336,8 @@ impl Fleet {
                 .history
                 .handle_ledger(second, hosts.map(|it| (&it.hello.host, [JOB].into_iter())));
         }
-        for (host, order) in replica.history.poll(second) {
+        replica.history.poll(second);
+        for (host, order) in replica.breaches.poll(second) {
             replica.tracker.send(&host, None, ToHost::Floor(order));
         }
         let pulse = Down::Pulse(vec![Beacon {

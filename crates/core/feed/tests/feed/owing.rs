@@ -142,7 +142,7 @@ fn a_join_claims_no_deltas_whose_requests_it_lost_although_their_tasks_have_ende
     });
     let [mut joined, mut peer] = sides;
     assert!(joined.finish_refill(Some(peer.snapshot())).is_none());
-    (EPOCH + 20..EPOCH + 700).for_each(|second| drop(peer.poll(second)));
+    (EPOCH + 20..EPOCH + 700).for_each(|second| peer.poll(second));
     assert!(joined.finish_refill(Some(peer.snapshot())).is_some());
     assert_eq!(joined.progress().admitted, peer.progress().admitted);
     let windows = joined.latency(JOB, EPOCH..EPOCH + 10, 1);

@@ -2,7 +2,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tailbound_feed::{Beacon, Down, FleetClock, FleetTime, History, Router, Up};
+use tailbound_feed::{
+    Beacon, Down, FleetClock, FleetTime, History, JobWindow, RelayClocks, Router, Up,
+};
 use tailbound_model::{Incarnation, Mono};
 
 use crate::{
@@ -140,4 +142,98 @@ fn a_server_gives_no_receipt_for_requests_that_it_does_not_count() {
     assert_eq!(history.handle_bundle(right - 70, undated.clone()), []);
     assert_eq!(history.handle_bundle(right, undated).len(), 1);
     assert_eq!(history.latency(JOB, right - 1..right, 1)[0].sketch.count(), PER_HOST);
+}
+
+#[test]
+fn one_hosts_report_of_a_repeated_second_does_not_make_up_for_anothers_hole() {
+    for restarts in [false, true] {
+        let mut fleet = Fleet::new(1, 1);
+        fleet.run(700_000);
+        let first = fleet.second();
+        let vouched = |fleet: &mut Fleet, second: u64| {
+            let window = JobWindow::of_spans(JOB, second, requests(PER_HOST, 0));
+            fleet.hosts[0].feed.push_sketches(fleet.now, Some(second), vec![window]);
+            let sent = fleet.hosts[0].feed.poll(fleet.now).into_iter();
+            let mut bundles =
+                sent.filter_map(|up| if let Up::Bundle(it) = up { Some(it) } else { None });
+            let cell = bundles.next().unwrap().cells.remove(&(second, JOB)).unwrap();
+            assert_eq!((cell.series.requests().count(), cell.tasks), (PER_HOST, 1));
+            cell.measured
+        };
+        assert_eq!([first - 9, first - 8].map(|it| vouched(&mut fleet, it)), [1000; 2]);
+        if restarts {
+            let time = fleet.hosts[0].feed.learned_time().unwrap();
+            fleet.hosts[0] = fleet.new_host(0);
+            fleet.hosts[0].feed.resume_time(fleet.now, time);
+        }
+        let again = [first - 9, first - 8, first].map(|it| vouched(&mut fleet, it));
+        assert_eq!(again, [0, 0, 1000], "restarting: {restarts}");
+    }
+}
+
+fn beacon(index: u64, sent: Mono, skew: i64) -> Beacon {
+    Beacon {
+        name: name(format!("server-{index}")),
+        replica: Incarnation(index),
+        sent,
+        wall: wall(sent, skew),
+        timing: Default::default(),
+        leading: false,
+        servers: 3,
+        progress: Default::default(),
+    }
+}
+
+#[test]
+fn a_server_behind_slow_relays_asks_its_peers_and_no_late_beacon_undoes_their_answer() {
+    let own = |now, skew| FleetTime::at(now, wall(now, skew));
+    let all = |sent, skew| [0, 1, 2].map(|index| beacon(index, sent, skew));
+    let (began, slow) = (Mono(1_000_000_000), Duration::from_secs(3));
+    let mut clock = FleetClock::new(own(began, -12));
+    clock.handle_relayed(began, own(began, -12), Incarnation(0), &all(began, -12));
+    assert!(!clock.lacks_beacons(began + TICK));
+
+    // All clocks have been put right, and the relay still brings what was sent before.
+    let now = began + slow;
+    clock.handle_relayed(now, own(now, 0), Incarnation(0), &all(began + TICK, -12));
+    assert!(clock.lacks_beacons(now));
+    clock.handle_fetched(now, own(now, 0), now, &all(now, 0));
+    assert_eq!(clock.time(), own(now, 0));
+    let now = now + TICK;
+    clock.handle_relayed(now, own(now, 0), Incarnation(0), &all(began + 2 * TICK, -12));
+    assert_eq!(clock.time(), own(now, 0));
+}
+
+/// The error, in seconds, of the only server's time once it has heard relays with these `skews`.
+fn checked(clocks: &mut RelayClocks, now: Mono, own: i64, skews: &[i64]) -> i64 {
+    for (index, skew) in skews.iter().enumerate() {
+        let mut ours = beacon(0, now - 2 * TICK, own);
+        ours.timing.relay_wall = wall(now - TICK, *skew);
+        clocks.handle_relayed(now, &name(format!("relay-{index}")), Incarnation(0), &[ours]);
+    }
+    let time = clocks.check(FleetTime::at(now, wall(now, own))).millis(now);
+    (time.0 as i64 - wall(now, 0).0 as i64 + 500).div_euclid(1000)
+}
+
+#[test]
+fn the_only_server_outvotes_or_is_outvoted_by_its_relays_whichever_clock_is_wrong() {
+    let now = Mono(1_000_000_000);
+    for (wrong, stopped) in [(3600, 10), (-3600, 10), (86_400, 7200), (-86_400, 7200), (90, 0)] {
+        let start = || RelayClocks::new(FleetTime::at(now, wall(now, -stopped)));
+        assert!(start().is_in_doubt(FleetTime::at(now, wall(now, wrong))));
+        assert_eq!(start().is_in_doubt(FleetTime::at(now, wall(now, 0))), stopped > 60);
+        assert_eq!(checked(&mut start(), now, wrong, &[]), wrong, "it has nothing else");
+        for relays in [&[0][..], &[0, 0]] {
+            assert_eq!(checked(&mut start(), now, wrong, relays), 0, "{wrong} s, {relays:?}");
+        }
+        for relays in [&[wrong][..], &[wrong, 0]] {
+            assert_eq!(checked(&mut start(), now, 0, relays), 0, "{relays:?}");
+        }
+
+        // Each clock steps alone, and then both, as when NTP corrects a machine that runs them both.
+        let mut clocks = start();
+        let steps = [(0, 0), (wrong, 0), (0, 0), (0, wrong), (wrong, wrong), (0, 0)];
+        let errors = steps.map(|(own, relay)| checked(&mut clocks, now, own, &[relay]));
+        assert_eq!(errors, [0, 0, 0, 0, wrong, 0]);
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tailbound_feed::{FloorOrder, History, HostEvent, JobWindow, Up, Window};
+use tailbound_feed::{Breaches, FloorOrder, History, HostEvent, JobWindow, Up, Window};
 use tailbound_model::Quantile;
 use tailbound_sketch::Series;
 
@@ -248,17 +248,46 @@ fn a_breach_that_hops_floors_both_hosts_once_even_with_no_leader() {
 #[test]
 fn late_requests_that_a_fast_clock_dated_ahead_are_no_part_of_a_breach_when_their_second_comes() {
     for (early, orders) in [(0, 2), (12, 0)] {
-        let mut history = History::new(tailbound_model::Incarnation(1), EPOCH - early);
+        let mut breaches = Breaches::default();
         for (host, second, now) in [("a", EPOCH, EPOCH + 1 - early), ("b", EPOCH + 1, EPOCH + 2)] {
             let mut delta = crate::copies::delta(host, JOB, 0);
             let (_, mut cell) = delta.cells.pop_first().unwrap();
             cell.series = tailbound_sketch::Series::of_spans(requests(100, 100));
             delta.cells.insert((second, JOB), cell);
             delta.contributors[0].bad = vec![(second, JOB)];
-            history.handle_bundle(now, delta);
-            history.poll(now);
+            delta.contributors[0].made = second + 1;
+            breaches.handle_bundle(now, &delta);
+            breaches.poll(now);
         }
-        assert_eq!(history.poll(EPOCH + 4).len(), orders, "{early} s early");
+        assert_eq!(breaches.poll(EPOCH + 4).len(), orders, "{early} s early");
+    }
+}
+
+#[test]
+fn a_delta_that_comes_again_is_no_part_of_a_breach_twice_and_a_late_host_is_waited_for() {
+    let delta = |host: &str, second: u64, late: u64| {
+        let mut delta = crate::copies::delta(host, JOB, 0);
+        let (_, mut cell) = delta.cells.pop_first().unwrap();
+        cell.series = tailbound_sketch::Series::of_spans(requests(1000, late));
+        delta.cells.insert((second, JOB), cell);
+        let name = &mut delta.contributors[0];
+        (name.sequence, name.made) = (second, second + 1);
+        name.bad.extend((late > 0).then_some((second, JOB)));
+        delta
+    };
+    for (good_host_reports, orders) in [(true, [0, 0]), (false, [0, 1])] {
+        let mut breaches = Breaches::default();
+        for host in ["bad", "good"] {
+            breaches.handle_bundle(EPOCH, &delta(host, EPOCH - 1, 0));
+        }
+        for second in [EPOCH, EPOCH + 1] {
+            (0..9).for_each(|_| breaches.handle_bundle(second + 1, &delta("bad", second, 18)));
+        }
+        let early = breaches.poll(EPOCH + 2).len();
+        for second in [EPOCH, EPOCH + 1].into_iter().filter(|_| good_host_reports) {
+            breaches.handle_bundle(EPOCH + 3, &delta("good", second, 0));
+        }
+        assert_eq!([early, breaches.poll(EPOCH + 4).len()], orders);
     }
 }
 
@@ -276,7 +305,7 @@ fn a_slow_server_counts_a_new_agents_seconds_if_that_has_learned_fleet_time() {
         let earlier = fleet.hosts[0].feed.learned_time().unwrap();
         fleet.hosts[0] = fleet.new_host(0);
         if learned {
-            fleet.hosts[0].feed.resume_time(earlier);
+            fleet.hosts[0].feed.resume_time(fleet.now, earlier);
         }
         fleet.close(0, requests(PER_HOST, 0));
         let slow = fleet.second() - 70;

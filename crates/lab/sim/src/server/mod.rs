@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use tailbound_feed::{
-    Beacon, Down, FleetClock, FromHost, History, LinkId, Snapshot, ToHost, Tracker, TrackerEvent,
-    Up,
+    Beacon, Breaches, Down, FleetClock, FromHost, History, LinkId, Snapshot, ToHost, Tracker,
+    TrackerEvent, Up,
 };
 use tailbound_ledger::{Ledger, Standing};
 use tailbound_model::{HostName, Incarnation, Mono};
@@ -41,6 +41,7 @@ pub struct Server {
     pub view: View,
     id: Incarnation,
     time: FleetClock,
+    breaches: Breaches,
     pub history: History,
     peer_beacons: Vec<Beacon>,
     /// When it will ask which peer for a copy of its history.
@@ -76,6 +77,7 @@ impl Server {
             view: View { clock, ledger, fleet, tracker: Tracker::new(id), newest },
             id,
             time: FleetClock::new(own),
+            breaches: Breaches::default(),
             history: History::new(id, own.second(clock.mono(io.now))),
             peer_beacons: Vec::new(),
             wants_history: None,
@@ -144,6 +146,7 @@ impl Server {
                 }
             }
             Up::Bundle(bundle) | Up::Resent(_, bundle) => {
+                self.breaches.handle_bundle(self.time.time().second(now), &bundle);
                 for receipt in self.history.handle_bundle(self.time.time().second(now), bundle) {
                     io.send(Node::Server(self.index), Node::Relay(relay), Packet::Down(receipt));
                 }
@@ -198,7 +201,8 @@ impl Server {
 
     fn settle_history(&mut self, io: &Io, now: Mono) {
         self.history.handle_beacons(&std::mem::take(&mut self.peer_beacons));
-        for (host, order) in self.history.poll(self.time.time().second(now)) {
+        self.history.poll(self.time.time().second(now));
+        for (host, order) in self.breaches.poll(self.time.time().second(now)) {
             self.view.tracker.send(&host, None, ToHost::Floor(order));
         }
         if let Some(peer) = self.history.poll_refill(now) {

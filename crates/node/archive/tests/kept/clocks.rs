@@ -123,7 +123,7 @@ fn a_copy_that_brings_back_the_minutes_from_before_a_step_counts_none_twice() {
     rig.run(4000);
     let peers = rig.history.snapshot();
     rig.now = EPOCH - 300;
-    (rig.now - 100..rig.now).for_each(|second| drop(rig.history.poll(second)));
+    (rig.now - 100..rig.now).for_each(|second| rig.history.poll(second));
     rig.write();
     assert!(rig.archive.view().catalogue().unwrap().1.rolled_until < EPOCH);
     rig.history.finish_refill(Some(peers)).unwrap();

@@ -28,26 +28,27 @@ impl Shared {
         loop {
             let ask = async |peer: Member| {
                 let progress = timeout(ANSWER, self.ask_progress(&peer)).await.ok()?.ok()?;
-                self.history.lock().handle_progress(&peer.name, progress);
+                let name = peer.name.clone();
+                self.aside(move |hub| hub.history.lock().handle_progress(&name, progress)).await;
                 Some((peer, progress))
             };
             let answers = join_all(self.peers().into_iter().map(ask)).await;
             let all_answered = answers.iter().all(Option::is_some);
             let answers = Vec::from_iter(answers.into_iter().flatten());
             sleep(IN_FLIGHT).await;
-            let ours = self.history.lock().progress();
+            let ours = self.aside(|hub| hub.history.lock().progress()).await;
             // Replicas that all began empty know nothing of what a silent one has.
             let all_are_new = ours.is_newcomer && answers.iter().all(|(_, it)| it.is_newcomer);
             if answers.is_empty() || all_are_new && !all_answered {
                 // It goes on asking, and meanwhile has only its own word for what it lacks.
                 let has_waited = clock::now().since(self.started) >= FIRST_COMPARISON;
-                self.arrived.store(has_waited && !self.history.lock().is_newcomer(), Relaxed);
+                self.arrived.store(has_waited && !ours.is_newcomer, Relaxed);
                 continue;
             }
             let arrived = self.comes_to_hold(ours, answers).await;
             self.arrived.store(arrived, Relaxed);
             if arrived {
-                self.history.lock().handle_arrived();
+                self.aside(|hub| hub.history.lock().handle_arrived()).await;
                 return self.write(true).await;
             }
         }
@@ -96,8 +97,12 @@ impl Shared {
         connection.recv().await
     }
 
-    pub(super) async fn send_progress(&self, mut sender: Sender, receiver: Receiver) -> Broken {
-        let progress = self.history.lock().progress();
+    pub(super) async fn send_progress(
+        self: &Arc<Self>,
+        mut sender: Sender,
+        receiver: Receiver,
+    ) -> Broken {
+        let progress = self.glance(|hub| hub.history.lock().progress()).await;
         timeout(FRAME_TIMEOUT, sender.send(&progress)).await??;
         until_hang_up(receiver).await
     }

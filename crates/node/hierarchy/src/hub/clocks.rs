@@ -1,14 +1,19 @@
-//! Asks the other replicas for the time while no relay passes their beacons on, since this one's clock may be wrong.
+//! Gets a second opinion on this server's clock: from its peers while no relay brings their beacons promptly, or from the
+//! relays if it has no peers.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tailbound_feed::{BEACON_INTERVAL, Beacon, Member, Opening};
-use tailbound_model::UnixMillis;
+use tailbound_feed::{BEACON_INTERVAL, Beacon, FleetTime, Member, Opening};
+use tailbound_model::{Mono, UnixMillis};
 use tailbound_transport::{Receiver, Role, Sender, clock, connect};
 use tokio::time::{sleep, timeout};
 
-use super::{Hub, Shared, peers::until_hang_up};
+use super::{CLOCKS_AWAITED, Hub, Shared, peers::until_hang_up};
 use crate::link::{Broken, read_clocks};
 
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -23,6 +28,9 @@ impl Hub {
 
     /// Returns once most servers' clocks are known here, or they have had the time to answer.
     pub async fn consult_clocks(&self) {
+        while self.shared.awaits_relays_clock() {
+            sleep(BEACON_INTERVAL / 10).await;
+        }
         if self.shared.clock.lock().agreed().is_some() {
             return;
         }
@@ -40,13 +48,28 @@ impl Hub {
 }
 
 impl Shared {
+    /// The time, and this server's wall clock, unless it is the only server and its relays' clocks outvote that.
+    pub(super) fn read_clocks(&self) -> (Mono, FleetTime) {
+        let mut relays = self.relay_clocks.lock();
+        let (now, own) = read_clocks();
+        (now, if self.is_only_server.load(Relaxed) { relays.check(own) } else { own })
+    }
+
+    /// Whether this is the only server, and has just started with a clock that is far from its last record.
+    pub(super) fn awaits_relays_clock(&self) -> bool {
+        self.is_only_server.load(Relaxed)
+            && self.resumed
+            && clock::now().since(self.started) < CLOCKS_AWAITED
+            && self.relay_clocks.lock().is_in_doubt(read_clocks().1)
+    }
+
     fn knows_most_clocks(&self) -> bool {
         let servers = self.urgent.lock().members.len();
         servers == 1 || self.clock.lock().has_heard_most(servers)
     }
 
     pub(super) async fn follow_clocks(self: Arc<Self>) {
-        self.fetch_clocks(INTERVAL, || self.urgent.lock().relays.is_empty()).await;
+        self.fetch_clocks(INTERVAL, || self.clock.lock().lacks_beacons(clock::now())).await;
     }
 
     /// Never returns.
@@ -60,7 +83,7 @@ impl Shared {
             while let Some(answer) = answers.next().await {
                 let Ok(Ok(beacon)) = answer else { continue };
                 beacons.extend([beacon, self.beacon(&self.urgent.lock())]);
-                let (now, own) = read_clocks();
+                let (now, own) = self.read_clocks();
                 self.clock.lock().handle_fetched(now, own, asked, &beacons);
             }
             sleep(pause).await;

@@ -1,7 +1,8 @@
 //! A server's end of the feed.
 //!
-//! Tasks (in `tasks`): one for each channel of each relay, one for beacons, one that settles windows and
+//! Tasks (in `tasks`): one for each channel of each relay, one for beacons, one that settles windows, one that
 //! orders floors, one that copies a peer's history (`refill`), one for its `arrival`, one for `hearsay`, one for `clocks`, and three for the `disk`. The two channels share no lock.
+//! The history's lock is taken only on threads of their own, so that beacons and floors never wait for it.
 
 mod arrival;
 mod clocks;
@@ -28,8 +29,8 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 use tailbound_archive::Archive;
 use tailbound_feed::{
-    Beacon, Cell, Down, Excerpt, FleetClock, History, HistoryCounts, LinkId, Measured, Member,
-    Progress, Reading, Request, Service, ToHost, Tracker,
+    Beacon, Breaches, Cell, Down, Excerpt, FleetClock, FleetTime, History, HistoryCounts, LinkId,
+    Measured, Member, Progress, Reading, RelayClocks, Request, Service, ToHost, Tracker,
 };
 use tailbound_model::{HostName, Incarnation, JobId, JobKey, Mono, UnixMillis};
 use tailbound_transport::{Identity, Listener, Role, clock, names, vital};
@@ -101,6 +102,9 @@ struct Shared {
     sealer: Sealer,
     replica: Incarnation,
     urgent: Mutex<Urgent>,
+    breaches: Mutex<Breaches>,
+    /// Room for the bundles that have been watched for breaches, and wait for the history.
+    waiting_cells: Semaphore,
     history: Mutex<History>,
     archive: Archive,
     /// Held from the taking of a checkpoint until it is written, so that they reach the disk in order.
@@ -126,6 +130,9 @@ struct Shared {
     /// Whether it has had the time to copy a peer's history since it started.
     caught_up: watch::Sender<bool>,
     clock: Mutex<FleetClock>,
+    /// They count only while this is the cluster's only server.
+    relay_clocks: Mutex<RelayClocks>,
+    is_only_server: AtomicBool,
     /// The latest from any relay, on their way from the urgent channel to the history.
     peer_beacons: Mutex<Vec<Beacon>>,
     log_queries: Mutex<logs::Queries>,
@@ -152,6 +159,8 @@ impl Hub {
         let (replica, (now, own)) = (Incarnation(rand::random()), read_clocks());
         let (requests, digests) = (mpsc::channel(EVENT_QUEUE), mpsc::channel(EVENT_QUEUE));
         let calls = mpsc::channel(CALLS_QUEUE);
+        let (resumed, history) = (kept.is_some(), History::resume(replica, own.second(now), kept));
+        let recorded = FleetTime::at(now, UnixMillis(history.settled().saturating_mul(1000)));
         let shared = Arc::new(Shared {
             sealer: Sealer::new(identity.clone()),
             identity,
@@ -162,8 +171,10 @@ impl Hub {
                 members: Vec::new(),
                 progress: Progress::default(),
             }),
-            resumed: kept.is_some(),
-            history: Mutex::new(History::resume(replica, own.second(now), kept)),
+            resumed,
+            breaches: Mutex::default(),
+            waiting_cells: Semaphore::new(sketches::WAITING_CELLS),
+            history: Mutex::new(history),
             archive,
             writer: Mutex::default(),
             write_now: Notify::new(),
@@ -179,6 +190,8 @@ impl Hub {
             found_behind: Mutex::default(),
             caught_up: watch::Sender::new(false),
             clock: Mutex::new(FleetClock::new(own)),
+            relay_clocks: Mutex::new(RelayClocks::new(if resumed { recorded } else { own })),
+            is_only_server: AtomicBool::new(false),
             peer_beacons: Mutex::default(),
             log_queries: Mutex::default(),
             transfers: Mutex::default(),
@@ -202,6 +215,7 @@ impl Hub {
     /// Tells relays which servers to attach to, and this replica where its peers are.
     pub fn set_members(&self, members: Vec<Member>) {
         members.iter().for_each(|member| names::foresee(&member.address));
+        self.shared.is_only_server.store(members.len() == 1, Relaxed);
         self.shared.urgent.lock().members = members;
         self.shared.arrive_if_alone();
     }
@@ -429,9 +443,12 @@ impl Shared {
     /// The second by which the history may move on. A server that has just started knows only its own
     /// clock, and waits a little for the others'.
     fn trusted_second(&self) -> Option<u64> {
+        let is_checked = !self.awaits_relays_clock();
         let (clock, now) = (self.clock.lock(), clock::now());
         let has_waited = !self.resumed || now.since(self.started) >= CLOCKS_AWAITED;
-        Some(clock.agreed().or(has_waited.then(|| clock.time()))?.second(now))
+        Some(
+            clock.agreed().filter(|_| is_checked).or(has_waited.then(|| clock.time()))?.second(now),
+        )
     }
 
     /// The history, and the second in which it was locked. It would take one that was read before a long

@@ -67,8 +67,12 @@ impl Shared {
         Ok(copy)
     }
 
-    pub(super) async fn send_history(&self, mut sender: Sender, receiver: Receiver) -> Broken {
-        let snapshot = self.history.lock().snapshot();
+    pub(super) async fn send_history(
+        self: &Arc<Self>,
+        mut sender: Sender,
+        receiver: Receiver,
+    ) -> Broken {
+        let snapshot = self.aside(|hub| hub.history.lock().snapshot()).await;
         for piece in snapshot.into_pieces() {
             timeout(FRAME_TIMEOUT, sender.send(&piece)).await??;
             tokio::task::yield_now().await;

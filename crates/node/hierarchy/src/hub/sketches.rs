@@ -1,14 +1,18 @@
 //! Takes bundles into the history, no faster than its disk can follow.
 
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, iter, sync::Arc, time::Duration};
 
-use futures::FutureExt;
 use parking_lot::MutexGuard;
-use tailbound_feed::{Bundle, Down, Up};
-use tailbound_transport::Receiver;
-use tokio::time::Instant;
+use tailbound_feed::{Bundle, Down, Probe};
+use tokio::{
+    sync::{
+        SemaphorePermit,
+        mpsc::{UnboundedReceiver, UnboundedSender},
+    },
+    time::Instant,
+};
 
-use super::{Shared, tasks::open};
+use super::Shared;
 use crate::link::Outlet;
 
 /// Resent deltas come one by one. Those that have arrived share a hold on the history, up to so many cells.
@@ -16,33 +20,64 @@ const CELLS_PER_HOLD: usize = 4096;
 /// Cells do not tell a bundle's cost: one delta may revise every second that its host still owes.
 const LONGEST_HOLD: Duration = Duration::from_millis(10);
 const CHECKPOINT_POLL: Duration = Duration::from_millis(20);
+/// Several seconds of the largest cell's bundles, at about 500 bytes a cell. Long before that, the relays find their
+/// probes late, and hosts put off all sketches but those that are over a target.
+pub(super) const WAITING_CELLS: usize = 200_000;
 
-/// The `first` bundle with those that have arrived behind it, and any other message that ended them.
-pub(super) fn gather(
-    first: Bundle,
-    receiver: &mut Receiver,
-) -> io::Result<(VecDeque<Bundle>, Option<Up>)> {
-    let (mut cells, mut bundles) = (first.cells.len(), VecDeque::from([first]));
-    while cells < CELLS_PER_HOLD {
-        match receiver.recv_by(open).now_or_never().transpose()?.flatten() {
-            Some(Up::Bundle(next) | Up::Resent(_, next)) => {
-                cells += 1 + next.cells.len();
-                bundles.push_back(next);
-            }
-            other => return Ok((bundles, other)),
-        }
-    }
-    Ok((bundles, None))
+/// What a relay has sent, in the order in which the history is to take it.
+pub(super) enum Waiting {
+    Bundle(Bundle),
+    /// Its echo tells the relay how far behind the history is.
+    Probe(Probe),
 }
 
+/// Each item holds its share of [`WAITING_CELLS`].
+pub(super) type Queue<'a> = UnboundedSender<(Waiting, Option<SemaphorePermit<'a>>)>;
+
 impl Shared {
-    /// While it waits for the disk, the relay's queue stands, and so hosts put off their sketches. Refusing
-    /// a merged bundle would bring it back as thousands of resends.
-    pub(super) async fn count(
+    /// Waits only if the history is [`WAITING_CELLS`] behind.
+    pub(super) async fn enqueue<'a>(&'a self, queue: &Queue<'a>, item: Waiting) {
+        let room = match &item {
+            Waiting::Bundle(it) => {
+                let cells = (1 + it.cells.len() + it.contributors.len()).min(WAITING_CELLS);
+                self.waiting_cells.acquire_many(cells as u32).await.ok()
+            }
+            // The urgent channel has probes too, and they come only a few times a second.
+            Waiting::Probe(_) => None,
+        };
+        let _outlives_the_sender = queue.send((item, room));
+    }
+
+    /// Returns when one relay's queue is closed and empty.
+    pub(super) async fn count_waiting(
         self: &Arc<Self>,
-        mut bundles: VecDeque<Bundle>,
+        mut queue: UnboundedReceiver<(Waiting, Option<SemaphorePermit<'_>>)>,
         back: &Outlet<Down>,
     ) {
+        while let Some(first) = queue.recv().await {
+            let (mut bundles, mut room, mut probes) = (VecDeque::new(), Vec::new(), Vec::new());
+            let mut cells = 0;
+            for (item, permit) in iter::once(first).chain(iter::from_fn(|| queue.try_recv().ok())) {
+                cells += permit.as_ref().map_or(0, SemaphorePermit::num_permits);
+                room.push(permit);
+                match item {
+                    Waiting::Bundle(bundle) => bundles.push_back(bundle),
+                    Waiting::Probe(probe) => probes.push(probe),
+                }
+                if cells >= CELLS_PER_HOLD || !probes.is_empty() {
+                    break;
+                }
+            }
+            if !bundles.is_empty() {
+                self.count(bundles, back).await;
+            }
+            probes.into_iter().for_each(|it| self.count_drop(back.push(Down::Probe(it), 1)));
+        }
+    }
+
+    /// While it waits for the disk, the queue stands, and so hosts put off their sketches. Refusing
+    /// a merged bundle would bring it back as thousands of resends.
+    async fn count(self: &Arc<Self>, mut bundles: VecDeque<Bundle>, back: &Outlet<Down>) {
         let mut may_wait = true;
         loop {
             let counting = self.aside(move |hub| {
@@ -73,3 +108,6 @@ impl Shared {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -4,15 +4,18 @@ use std::{io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use tailbound_feed::{BEACON_INTERVAL, Beacon, Channel, Down, LinkId, Opening, ToHost, Topic, Up};
-use tailbound_model::MAX_MEASUREMENT_AGE;
+use tailbound_model::{HostName, MAX_MEASUREMENT_AGE};
 use tailbound_transport::{
     Connection, Listener, Receiver, Role, Sender, clock, decode_frame, vital,
 };
-use tokio::task::JoinSet;
+use tokio::{sync::mpsc, task::JoinSet};
 
-use super::{Shared, Urgent};
+use super::{
+    Shared, Urgent,
+    sketches::{Queue, Waiting},
+};
 use crate::{
-    link::{Broken, Outlet, SHARED_LINGER, every, read_clocks},
+    link::{Broken, Outlet, SHARED_LINGER, every},
     pieces::Next,
     seal,
 };
@@ -22,6 +25,7 @@ const RELAY_QUEUE: usize = 100_000;
 const BEACONS_PER_MEMBER_LIST: u64 = 5;
 const BEACONS_PER_SWEEP: u64 = 1200;
 /// Adds to the time from a service-wide breach to its floor.
+const FLOOR_INTERVAL: Duration = Duration::from_millis(250);
 const SETTLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Relays pass most of a host's messages on unread. One that is malformed, or that names another host
@@ -39,6 +43,7 @@ impl Shared {
         let mut tasks = JoinSet::new();
         tasks.spawn(vital::task(self.clone().send_beacons()));
         tasks.spawn(vital::task(self.clone().settle()));
+        tasks.spawn(vital::task(self.clone().order_floors()));
         tasks.spawn(vital::task(self.clone().keep_history_whole()));
         tasks.spawn(vital::task(self.clone().keep_writing()));
         tasks.spawn(vital::task(self.clone().write_for_readers()));
@@ -86,10 +91,13 @@ impl Shared {
         };
         let queue =
             |sender: &mut Sender, down| self.pack(down)?.map_or(Ok(()), |down| sender.queue(&down));
+        let (for_history, waiting) = mpsc::unbounded_channel();
+        let receiving = self.receive((id, &peer.name), &mut receiver, for_history, &outlet);
+        let taking = futures::future::join(receiving, self.count_waiting(waiting, &outlet));
         tokio::select! {
             biased;
             broken = outlet.drain(&mut sender, SHARED_LINGER, queue) => broken,
-            broken = self.receive(id, &mut receiver, &outlet) => broken,
+            (broken, ()) = taking => broken,
             broken = revocations => broken,
         }
     }
@@ -118,10 +126,11 @@ impl Shared {
         self.sealer.seal_encoded(host, start, &body).map(Some)
     }
 
-    async fn receive(
-        self: &Arc<Self>,
-        id: LinkId,
+    async fn receive<'a>(
+        self: &'a Arc<Self>,
+        (id, relay): (LinkId, &HostName),
         receiver: &mut Receiver,
+        for_history: Queue<'a>,
         back: &Outlet<Down>,
     ) -> Broken {
         let mut next = None;
@@ -138,9 +147,9 @@ impl Shared {
                     next = self.hear((host, start, message), (id, receiver), back).await?;
                 }
                 Up::Bundle(bundle) | Up::Resent(_, bundle) => {
-                    let bundles;
-                    (bundles, next) = super::sketches::gather(bundle, receiver)?;
-                    self.count(bundles, back).await;
+                    let second = self.second();
+                    self.breaches.lock().handle_bundle(second, &bundle);
+                    self.enqueue(&for_history, Waiting::Bundle(bundle)).await;
                 }
                 Up::Answer { host, query, answer, .. } => {
                     self.log_queries.lock().handle_answer(&(host, query), &answer);
@@ -157,24 +166,28 @@ impl Shared {
                         self.count_drop(self.calls.try_send((calls, clock::now() - age)).is_ok());
                     }
                 }
-                Up::Probe(probe) => self.count_drop(back.push(Down::Probe(probe), 1)),
+                Up::Probe(probe) => self.enqueue(&for_history, Waiting::Probe(probe)).await,
                 Up::Wants(wants) => self.listings.handle_wants(id, wants),
                 Up::MoreWants(wants) => self.listings.handle_more_wants(id, wants),
                 Up::Alive(relay) => {
                     self.urgent.lock().tracker.hearing.handle_relay(clock::now(), relay, None)
                 }
-                Up::Beacons(beacons) => self.handle_beacons(id, beacons),
+                Up::Beacons(beacons) => self.handle_beacons((id, relay), beacons),
             }
             // Frames that are already buffered never wait, so nothing else would let others run.
             tokio::task::consume_budget().await;
         }
     }
 
-    fn handle_beacons(&self, id: LinkId, beacons: Vec<Beacon>) {
-        let (now, own) = read_clocks();
+    fn handle_beacons(&self, (id, relay): (LinkId, &HostName), beacons: Vec<Beacon>) {
+        // Whoever finds that a relay has been heard must find its effect on fleet time too.
+        let mut clock = self.clock.lock();
+        self.relay_clocks.lock().handle_relayed(clock::now(), relay, self.replica, &beacons);
+        let (now, own) = self.read_clocks();
+        clock.handle_relayed(now, own, self.replica, &beacons);
+        drop(clock);
         let echo = beacons.iter().find(|it| it.replica == self.replica).map(|it| it.sent);
         self.urgent.lock().tracker.hearing.handle_relay(now, id, echo);
-        self.clock.lock().handle_relayed(now, own, self.replica, &beacons);
         *self.peer_beacons.lock() = beacons;
     }
 
@@ -182,7 +195,7 @@ impl Shared {
     pub(super) fn beacon(&self, urgent: &Urgent) -> Beacon {
         // Its echoes must have arrived before the clocks are read.
         let timing = self.clock.lock().timing();
-        let (now, own) = read_clocks();
+        let (now, own) = self.read_clocks();
         let beacon = Beacon {
             name: self.identity.name().clone(),
             replica: self.replica,
@@ -224,10 +237,20 @@ impl Shared {
             let polled = self.aside(|hub| {
                 let (mut history, second) = hub.present_history()?;
                 history.handle_beacons(&std::mem::take(&mut *hub.peer_beacons.lock()));
-                Some((history.poll(second), history.progress()))
+                history.poll(second);
+                Some(history.progress())
             });
-            let Some((orders, progress)) = polled.await else { continue };
+            let Some(progress) = polled.await else { continue };
             self.urgent.lock().progress = progress;
+        }
+    }
+
+    async fn order_floors(self: Arc<Self>) {
+        let mut timer = every(FLOOR_INTERVAL);
+        loop {
+            timer.tick().await;
+            let second = self.second();
+            let orders = self.breaches.lock().poll(second);
             for (host, order) in orders {
                 self.at_tracker(|tracker| tracker.send(&host, None, ToHost::Floor(order)));
             }

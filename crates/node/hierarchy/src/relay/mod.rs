@@ -168,7 +168,9 @@ impl Relay {
         let mut tasks = JoinSet::new();
         if matches!(above, Above::Servers(_)) {
             tasks.spawn(vital::task(self.clone().repeat(PEER_BEACON_INTERVAL, |relay| {
-                let beacons = relay.below.lock().router.beacons(clock::now());
+                let mut beacons = relay.below.lock().router.beacons(clock::now());
+                let wall = clock::wall();
+                beacons.iter_mut().for_each(|beacon| beacon.timing.relay_wall = wall);
                 relay.send_up(Up::Beacons(beacons));
             })));
         } else {
