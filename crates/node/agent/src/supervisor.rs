@@ -26,7 +26,7 @@ use crate::{
     disk::Culprit,
     disk_watch::DiskWatch,
     folder::Folder,
-    keeper::{self, Client, Launch, Request, Run, RunState, Update},
+    keeper::{self, Client, Launch, Request, Run, RunState, Succession, Update},
     latest::Latest,
     launch,
     load_test::LoadTester,
@@ -59,6 +59,8 @@ pub struct Parts {
 
 struct Supervisor {
     parts: Parts,
+    /// Dropped first, so that the end of the connection starts no keeper.
+    succession: Succession,
     keeper: Client,
     chores: u64,
     /// The last assignment that the guard was told of.
@@ -119,23 +121,8 @@ impl Conditions for Measured<'_> {
 
 /// Adopts what is running, then supervises the host for as long as it is polled, or until it has
 /// shut down.
-pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> anyhow::Result<()> {
-    for (task, memo) in parts.residents.memos() {
-        parts.lifecycle.adopt(task, memo.clone());
-    }
-    let (keeper, runs) = Client::connect(&parts.folder).await?;
-    let (chores, applied, probes, steps, pulling) = Default::default();
-    let (disk, cache) = (DiskWatch::new(parts.folder.clone()), Cache::open(&parts.folder));
-    let mut this =
-        Supervisor { parts, keeper, chores, applied, probes, steps, pulling, disk, cache };
-    this.handle_update(runs);
-    this.report_cpu_times();
-    this.parts.guard.adopted_all();
-    this.parts.uplink.alive(this.parts.lifecycle.alive());
-    let has_room = this.disk.look(clock::now()).is_none();
-    this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
-    this.parts.uplink.watched(Mono(0), Vec::new());
-
+pub async fn run(parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> anyhow::Result<()> {
+    let mut this = Supervisor::adopt(parts).await?;
     let mut latest = Latest::load(&this.parts.folder, this.parts.residents.memos().count() > 0)?;
     let mut assignments = this.parts.uplink.assignments();
     assignments.mark_changed();
@@ -200,6 +187,36 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
 }
 
 impl Supervisor {
+    async fn adopt(mut parts: Parts) -> anyhow::Result<Self> {
+        for (task, memo) in parts.residents.memos() {
+            parts.lifecycle.adopt(task, memo.clone());
+        }
+        let mut succession = Succession::start(parts.folder.clone())?;
+        let (keeper, runs) = succession.next().await?;
+        let (chores, applied, probes, steps, pulling) = Default::default();
+        let (disk, cache) = (DiskWatch::new(parts.folder.clone()), Cache::open(&parts.folder));
+        let mut this = Self {
+            parts,
+            succession,
+            keeper,
+            chores,
+            applied,
+            probes,
+            steps,
+            pulling,
+            disk,
+            cache,
+        };
+        this.handle_update(runs);
+        this.report_cpu_times();
+        this.parts.guard.adopted_all();
+        this.parts.uplink.alive(this.parts.lifecycle.alive());
+        let has_room = this.disk.look(clock::now()).is_none();
+        this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
+        this.parts.uplink.watched(Mono(0), Vec::new());
+        Ok(this)
+    }
+
     fn do_chores(&mut self) {
         self.parts.residents.weigh(clock::now());
         self.parts.residents.weigh_best_effort();
@@ -229,23 +246,11 @@ impl Supervisor {
     }
 
     async fn replace_keeper(&mut self) -> anyhow::Result<()> {
-        tracing::warn!("lost the keeper; starting another");
-        loop {
-            match Client::connect(&self.parts.folder).await {
-                Ok((keeper, runs)) => {
-                    self.keeper = keeper;
-                    self.parts.metrics.keeper_restarts.inc();
-                    self.handle_update(runs);
-                    return Ok(());
-                }
-                // Only an agent's start makes the folder anew.
-                Err(error) if matches!(self.parts.folder.setup().try_exists(), Ok(false)) => {
-                    return Err(error.context("the task folder was emptied"));
-                }
-                Err(error) => tracing::error!("{error:#}"),
-            }
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
+        let (keeper, runs) = self.succession.next().await?;
+        self.keeper = keeper;
+        self.parts.metrics.keeper_restarts.inc();
+        self.handle_update(runs);
+        Ok(())
     }
 
     fn handle_update(&mut self, update: Update) {
