@@ -28,5 +28,5 @@ pub use reading::{Account, Reading, Shelf, Window};
 pub use refill::{HistoryPiece, Joiner, Snapshot};
 pub use slice::{Slice, Tier};
 pub use store::{Excerpt, Recent};
-pub use stored::{Spell, Stored, Verdicts, Worst};
+pub use stored::{Spell, Stored, Sum, Verdicts, Worst};
 pub use tracker::{Measured, Request, Tracker, TrackerEvent};

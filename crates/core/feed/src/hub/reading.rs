@@ -67,6 +67,37 @@ pub struct Window {
 }
 
 impl Window {
+    /// The window that holds `all`. So many task-seconds are `expected` in it, and that is known for the `seen`
+    /// share of its seconds.
+    pub fn of(
+        Range { start, end }: Range<u64>,
+        (all, which): (Stored, Which),
+        (expected, seen): (u64, f64),
+        short: bool,
+    ) -> Self {
+        let (measured, Stored { cell, verdicts, unreachable, disputed, .. }) =
+            (all.measured(which), all);
+        let (sketch, at_port, unread) = match which {
+            Which::Requests => {
+                (cell.series.requests(), cell.series.at_port(), cell.series.unread())
+            }
+            Which::Spans => (cell.series.spans(), 0, 0),
+        };
+        Window {
+            start,
+            seconds: end - start,
+            sketch: sketch.clone(),
+            at_port,
+            unread,
+            coverage: (measured / expected.max(1) as f64).min(1.0) * seen,
+            measured,
+            verdicts,
+            unreachable_seconds: unreachable,
+            disputed,
+            short,
+        }
+    }
+
     /// Takes into `ours` what another replica's answer to the same query holds more of. No replica
     /// counts a span twice, so the higher count is the truer. Both lists are in order.
     pub fn keep_fullest(ours: &mut Vec<Window>, theirs: Vec<Window>) {
@@ -286,30 +317,10 @@ impl Reading {
 
     fn finish(&self, mut building: Building, expected: &Expected, which: Which) -> Window {
         building.skip_to(building.seconds.end, (expected, self.settled));
-        let all = building.sum.finish();
-        let (measured, Stored { cell, verdicts, unreachable, disputed, .. }) =
-            (all.measured(which), all);
-        let (sketch, at_port, unread) = match which {
-            Which::Requests => {
-                (cell.series.requests(), cell.series.at_port(), cell.series.unread())
-            }
-            Which::Spans => (cell.series.spans(), 0, 0),
-        };
         let Range { start, end } = building.seconds;
         let seen = end.saturating_sub(self.blind_until.max(start)) as f64 / (end - start) as f64;
-        Window {
-            start,
-            seconds: end - start,
-            sketch: sketch.clone(),
-            at_port,
-            unread,
-            coverage: (measured / building.expected.max(1) as f64).min(1.0) * seen,
-            measured,
-            verdicts,
-            unreachable_seconds: unreachable,
-            disputed,
-            short: building.short || start < self.blind_until,
-        }
+        let short = building.short || start < self.blind_until;
+        Window::of(start..end, (building.sum.finish(), which), (building.expected, seen), short)
     }
 
     /// The windows of `step` seconds from the start of the range, leaving out those in which the job

@@ -148,7 +148,7 @@ impl From<Cell> for Stored {
 
 impl Stored {
     /// The task-seconds that should have reported.
-    pub(super) fn expected(&self) -> u64 {
+    pub fn expected(&self) -> u64 {
         self.cell.tasks.saturating_add(self.presumed.saturating_sub(self.excused))
     }
 
@@ -192,7 +192,7 @@ impl Stored {
     }
 
     /// Adds a late arrival. Its verdicts, if it has any, stand only where there were none.
-    pub(super) fn merge(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self) {
         if self.verdicts.busy_seconds == 0 {
             self.verdicts.clone_from(&other.verdicts);
         }
@@ -213,7 +213,7 @@ impl Stored {
 
 /// Many cells being merged into one, oldest first.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Sum {
+pub struct Sum {
     series: SeriesSum,
     rest: Stored,
 }
@@ -236,6 +236,7 @@ impl Sum {
         }
     }
 
+    /// The cell that holds them all.
     pub fn finish(mut self) -> Stored {
         self.rest.cell.series = self.series.series();
         self.rest
