@@ -1,0 +1,212 @@
+//! What the leader must know to count each delta once, and to miss each task that is not reported.
+//!
+//! Every seal writes the books whole, so a new leader reads one file and replays nothing.
+
+use std::{
+    collections::{HashMap, HashSet},
+    ops::Range,
+};
+
+use foldhash::fast::FixedState;
+use serde::{Deserialize, Serialize};
+use tailbound_feed::{Contributor, Vouch};
+use tailbound_model::{HostName, Incarnation};
+
+use crate::{
+    Life, MEMORY, Ranges,
+    debts::{Charges, Debts},
+    outbox,
+};
+
+/// A host resends only for its last few starts, so none of those is forgotten.
+const MAX_STARTS: usize = 4 * outbox::MAX_STARTS;
+/// Beyond so many gaps in one start's deltas, the oldest is given up.
+const MAX_GAPS: usize = 256;
+/// Beyond so many, the oldest are dropped and their seconds stay uncovered.
+const MAX_WAITING_VOUCHES: usize = 1024;
+
+/// Tells a host which of its deltas it may let go of. It is sent only once that is committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The host.
+    pub host: HostName,
+    /// The start and the sequence of the newest delta that the leader has seen, whether or not it counted that.
+    pub heard: (Incarnation, u64),
+    /// For each start, the deltas that are on a majority's disks, or will never be counted.
+    pub done: Vec<(Incarnation, Ranges)>,
+}
+
+/// One start of a host's agent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Start {
+    incarnation: Incarnation,
+    /// No earlier delta will be counted any more.
+    floor: u64,
+    counted: Ranges,
+    /// The seconds that those deltas closed.
+    closed: Ranges,
+    /// The history's age when it was last heard.
+    heard: u64,
+    /// Each with the deltas that may hold its second's requests, some of which are still to come.
+    waiting: Vec<(Range<u64>, Vouch)>,
+}
+
+impl Start {
+    fn is_done(&self, sequence: u64) -> bool {
+        sequence < self.floor || self.counted.contains(sequence)
+    }
+
+    /// The ends of a stretch are not whole. The next delta brings a second's late requests, and a task
+    /// that a new agent never saw may have served into its first.
+    fn has_whole(&self, seconds: &Range<u64>) -> bool {
+        self.closed.covers(seconds.start.saturating_sub(1)..seconds.end.saturating_add(1))
+    }
+
+    fn count(&mut self, one: &Contributor, holds: &mut impl FnMut(&Vouch)) {
+        let next = one.sequence.saturating_add(1);
+        self.counted.insert(one.sequence..next);
+        self.waiting.retain(|(needs, vouch)| {
+            let is_due = self.counted.covers(needs.clone());
+            is_due.then(|| holds(vouch)).is_none()
+        });
+        // A host makes at most one delta for each second that it closes.
+        let closed = one.closes.as_ref().map_or(one.made, |(second, _)| *second);
+        for vouch in &one.vouches {
+            let first = one.sequence.saturating_sub(closed.saturating_sub(vouch.second)).max(1);
+            match self.counted.covers(first..next) {
+                true => holds(vouch),
+                false => self.waiting.push((first..next, vouch.clone())),
+            }
+        }
+    }
+
+    fn give_up_before(&mut self, sequence: u64) {
+        let crowded = self.counted.iter().nth_back(MAX_GAPS).map_or(0, |it| it.start);
+        self.floor = self.floor.max(sequence).max(crowded);
+        self.counted.forget_before(self.floor);
+        self.closed.shrink_to(MAX_GAPS + 1);
+        self.waiting.retain(|(needs, _)| {
+            self.counted.gaps(needs.clone()).next().is_some_and(|gap| gap.start >= self.floor)
+        });
+        self.waiting.drain(..self.waiting.len().saturating_sub(MAX_WAITING_VOUCHES));
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Host {
+    /// The one that was heard last comes last.
+    starts: Vec<Start>,
+    debts: Debts,
+    /// What its next receipt will say was [`Receipt::heard`].
+    #[serde(skip)]
+    heard: Vec<(Incarnation, u64)>,
+}
+
+impl Host {
+    fn hear(&mut self, one: &Contributor, age: u64) -> &mut Start {
+        let incarnation = one.incarnation;
+        match self.heard.iter_mut().find(|(start, _)| *start == incarnation) {
+            Some((_, sequence)) => *sequence = one.sequence.max(*sequence),
+            None => self.heard.push((incarnation, one.sequence)),
+        }
+        let start = match self.starts.iter().rposition(|it| it.incarnation == incarnation) {
+            Some(at) => self.starts.remove(at),
+            None => {
+                let (counted, closed, waiting) = Default::default();
+                Start { incarnation, floor: 0, counted, closed, heard: 0, waiting }
+            }
+        };
+        self.starts.drain(..self.starts.len().saturating_sub(MAX_STARTS - 1));
+        self.starts.push_mut(Start { heard: age, ..start })
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Books {
+    /// Its order reaches no count.
+    hosts: HashMap<HostName, Host, FixedState>,
+}
+
+impl Books {
+    /// Counts all of a bundle's deltas or none, since a merged sketch cannot be taken apart, and says which.
+    /// Deltas that were made in the `forgotten` seconds may have been counted by books that are lost.
+    pub fn admit(
+        &mut self,
+        (age, forgotten): (u64, &Range<u64>),
+        deltas: &[Contributor],
+        charges: &mut Charges,
+        mut holds: impl FnMut(&Vouch),
+    ) -> bool {
+        let mut named = HashSet::with_capacity_and_hasher(deltas.len(), FixedState::default());
+        let is_new = deltas.iter().all(|one| {
+            let mut starts = self.hosts.get(&one.host).into_iter().flat_map(|host| &host.starts);
+            named.insert((&one.host, one.incarnation, one.sequence))
+                && !forgotten.contains(&one.made)
+                && !starts.any(|it| it.incarnation == one.incarnation && it.is_done(one.sequence))
+        });
+        for one in deltas {
+            let host = match self.hosts.get_mut(&one.host) {
+                Some(host) => host,
+                None => self.hosts.entry(one.host.clone()).or_default(),
+            };
+            let start = host.hear(one, age);
+            let mut whole = [None; 3];
+            if is_new {
+                start.count(one, &mut holds);
+            }
+            if let Some((second, _)) = one.closes.as_ref().filter(|_| is_new) {
+                start.closed.insert(*second..second.saturating_add(1));
+                let near = [second.saturating_sub(1), *second, second.saturating_add(1)];
+                whole = near.map(|it| start.has_whole(&(it..it.saturating_add(1))).then_some(it));
+            }
+            start.give_up_before(match forgotten.contains(&one.made) {
+                true => one.sequence.saturating_add(1),
+                false => one.kept_from.min(one.sequence),
+            });
+            whole.into_iter().flatten().for_each(|second| host.debts.pay(second, charges));
+        }
+        is_new
+    }
+
+    /// Charges the host with its `lives` in those of the `stretches` of seconds that it has not reported whole.
+    pub fn settle(
+        &mut self,
+        stretches: &[Range<u64>],
+        (name, lives): (&HostName, impl IntoIterator<Item = Life>),
+        charges: &mut Charges,
+    ) {
+        let starts = self.hosts.get(name).map_or(&[][..], |host| &host.starts);
+        if stretches.iter().all(|seconds| starts.iter().any(|it| it.has_whole(seconds))) {
+            return;
+        }
+        let mut whole = Ranges::default();
+        for closed in starts.iter().flat_map(|it| it.closed.iter()) {
+            whole.insert(closed.start + 1..closed.end - 1);
+        }
+        let lives = Vec::from_iter(lives);
+        if !lives.is_empty() {
+            let debts = &mut self.hosts.entry(name.clone()).or_default().debts;
+            let gaps = stretches.iter().flat_map(|seconds| whole.gaps(seconds.clone()));
+            gaps.for_each(|gap| debts.charge(gap, &lives, charges));
+        }
+    }
+
+    /// Forgets what no host can send any more, and yields receipts for the hosts that were heard since the last call.
+    pub fn close(&mut self, age: u64, now_second: u64) -> Vec<Receipt> {
+        let mut receipts = Vec::new();
+        self.hosts.retain(|name, host| {
+            for heard in host.heard.drain(..) {
+                let done = host.starts.iter().map(|start| {
+                    let mut done = start.counted.clone();
+                    done.insert(0..start.floor);
+                    (start.incarnation, done)
+                });
+                receipts.push(Receipt { host: name.clone(), heard, done: done.collect() });
+            }
+            host.starts.retain(|start| age.saturating_sub(start.heard) <= MEMORY);
+            host.debts.forget_before(now_second.saturating_sub(MEMORY));
+            !host.starts.is_empty() || !host.debts.is_empty()
+        });
+        receipts
+    }
+}

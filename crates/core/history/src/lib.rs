@@ -1,0 +1,44 @@
+//! A latency history that is cheaper to recover than to keep. Servers do not run it yet; see
+//! `journal/agreed-history.md` for the design and what remains.
+//!
+//! ```text
+//! Outbox --> relays --> Inbox (every server) --> Sealer (the leader) --> Draft --> a majority's disks
+//!    ^                                                                                    |
+//!    +------------------ Receipt <-- Manifest (every server) <-- Raft <-- Change <--------+
+//! ```
+//!
+//! The history is a set of immutable, checksummed files, and the [`Manifest`] in the replicated state names them.
+//! Only the leader makes files. It proposes a [`Change`] once a majority has synced that change's files, and tells
+//! hosts once the change is committed. Every other server does one thing, whether it is up to date, late or
+//! empty: it copies the files that the manifest names, and deletes the rest.
+
+mod block;
+mod books;
+mod debts;
+mod draft;
+mod file;
+mod inbox;
+mod manifest;
+mod outbox;
+mod query;
+mod ranges;
+mod rollup;
+mod sealer;
+mod steps;
+mod upkeep;
+
+pub use books::Receipt;
+pub use debts::Life;
+pub use draft::Draft;
+pub use file::{File, Files, Lane, Unreadable};
+pub use inbox::Inbox;
+pub use manifest::{Change, Manifest, Stale};
+pub use outbox::{Outbox, Way};
+pub use ranges::Ranges;
+pub use sealer::{Outcome, Sealer};
+pub use upkeep::Chore;
+
+/// For how many seconds a host keeps a delta that has no receipt.
+const HOST_RETENTION: u64 = 24 * 3600;
+/// For how many seconds the leader remembers what a host may still send.
+const MEMORY: u64 = HOST_RETENTION + 3600;

@@ -1,0 +1,288 @@
+//! Which files make up the history. It is part of the replicated state, and a few hundred kilobytes at most.
+//!
+//! A seal adds *fresh* files of seconds to their minutes. A minute's rollup holds its other, *rolled* files, and
+//! an hour's rollup holds its minutes' rollups. A period is *coarse* once its finer files have been dropped.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use serde::{Deserialize, Serialize};
+use tailbound_feed::Tier;
+
+use crate::{File, Lane, MEMORY, Ranges};
+
+/// Beyond so many, the seconds between the two nearest count as lost too.
+const MAX_BLIND_STRETCHES: usize = 256;
+/// The most by which a host's date can be ahead of the leader's.
+const HOSTS_AHEAD_SECONDS: u64 = 30;
+
+/// How far the seals have come.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// The seconds in which every unreported task has been charged as a hole.
+    pub settled: Ranges,
+    /// The first second that was ever settled. No task ran before it.
+    pub first: Option<u64>,
+    /// The next second to be settled.
+    pub until: u64,
+    /// The latest fleet second of any seal.
+    pub latest: u64,
+    /// The seconds for which leaders have been sealing. Files expire by this, so no wrong clock deletes any.
+    pub age: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Minute {
+    pub rollup: Option<File>,
+    pub is_coarse: bool,
+    pub rolled: Vec<File>,
+    pub fresh: Vec<File>,
+    /// The history's age when the first of the fresh files came, and when any did last.
+    pub fresh_since: u64,
+    pub written: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Hour {
+    pub rollup: Option<File>,
+    pub is_coarse: bool,
+    pub minutes: BTreeMap<u64, Minute>,
+    pub written: u64,
+}
+
+impl Hour {
+    pub fn has_fresh(&self) -> bool {
+        self.minutes.values().any(|minute| !minute.fresh.is_empty())
+    }
+
+    fn drop_minutes(&mut self) {
+        self.is_coarse = true;
+        self.minutes.retain(|_, minute| {
+            (minute.rollup, minute.rolled) = (None, Vec::new());
+            !minute.fresh.is_empty()
+        });
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    pub books: File,
+    /// By minute.
+    pub seconds: Vec<(u64, File)>,
+    pub holes: Option<(Range<u64>, File)>,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Edit {
+    Seal(Box<Seal>),
+    /// The new rollup of the minute, or of its hour if that is coarse, has so many of its fresh files too.
+    RollMinute {
+        minute: u64,
+        fresh: usize,
+        rollup: File,
+    },
+    RollHour {
+        hour: u64,
+        rollup: File,
+    },
+    /// One file takes the place of some files of holes.
+    MergeHoles {
+        merged: Range<usize>,
+        into: File,
+    },
+    DropSeconds {
+        minute: u64,
+    },
+    DropMinutes {
+        hour: u64,
+    },
+    DropHour {
+        hour: u64,
+    },
+    Lose(File),
+    Fence,
+}
+
+/// An entry of the Raft log. It applies only to the manifest that it was drafted from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub(crate) number: u64,
+    pub(crate) edit: Edit,
+}
+
+impl Change {
+    /// Voids every draft that is under way. A server that has started commits one, since it may have said that it
+    /// stored files which its disk no longer has. After that, it is whole once [`Manifest::wanted`] is empty.
+    pub fn fence() -> Self {
+        Self { number: 0, edit: Edit::Fence }
+    }
+
+    pub(crate) fn lane(&self) -> Lane {
+        if matches!(self.edit, Edit::Seal(_)) { Lane::Seals } else { Lane::Upkeep }
+    }
+}
+
+/// Another change came first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the history has changed since this was drafted")]
+pub struct Stale;
+
+/// The agreed history.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The last change of each lane.
+    numbers: [u64; 2],
+    pub(crate) books: Option<File>,
+    pub(crate) progress: Progress,
+    pub(crate) hours: BTreeMap<u64, Hour>,
+    /// They add up, and each has the seconds that it spans.
+    pub(crate) holes: Vec<(Range<u64>, File)>,
+    /// Seconds of which something has been dropped or lost, and which so have no coverage.
+    pub(crate) blind: Ranges,
+    /// Deltas that were made in these seconds may have been counted by books that are lost.
+    pub(crate) forgotten: Range<u64>,
+}
+
+impl Manifest {
+    pub(crate) fn number(&self, lane: Lane) -> u64 {
+        self.numbers[lane as usize]
+    }
+
+    /// The ledger may forget the lives that ended before this second.
+    pub fn settled_until(&self) -> u64 {
+        self.progress.until
+    }
+
+    /// Applies a committed change.
+    pub fn apply(&mut self, change: &Change) -> Result<(), Stale> {
+        if change.edit != Edit::Fence && change.number != self.number(change.lane()) + 1 {
+            return Err(Stale);
+        }
+        match change.edit {
+            Edit::Seal(ref seal) => self.seal(seal),
+            Edit::RollMinute { minute, fresh, rollup } => {
+                self.roll_minute(minute, fresh, rollup).ok_or(Stale)?;
+            }
+            Edit::RollHour { hour, rollup } => {
+                self.hours.get_mut(&hour).ok_or(Stale)?.rollup = Some(rollup);
+            }
+            Edit::MergeHoles { ref merged, into } => {
+                let spans =
+                    self.holes.get(merged.clone()).ok_or(Stale)?.iter().map(|it| it.0.clone());
+                let span = spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+                self.holes.splice(merged.clone(), [(span.ok_or(Stale)?, into)]);
+            }
+            Edit::DropSeconds { minute } => {
+                let hour = self.hours.get_mut(&Tier::Hour.start(minute)).ok_or(Stale)?;
+                let minute = hour.minutes.get_mut(&minute).ok_or(Stale)?;
+                (minute.is_coarse, minute.rolled) = (true, Vec::new());
+            }
+            Edit::DropMinutes { hour } => self.hours.get_mut(&hour).ok_or(Stale)?.drop_minutes(),
+            Edit::DropHour { hour } => {
+                self.hours.remove(&hour);
+                self.blind.insert(Tier::Hour.seconds(hour));
+            }
+            Edit::Lose(file) => self.lose(file),
+            Edit::Fence => self.numbers[Lane::Seals as usize] += 1,
+        }
+        self.blind.widen_to(MAX_BLIND_STRETCHES);
+        self.numbers[change.lane() as usize] += 1;
+        Ok(())
+    }
+
+    fn seal(&mut self, Seal { books, seconds, holes, progress }: &Seal) {
+        (self.books, self.progress) = (Some(*books), progress.clone());
+        self.holes.extend(holes.clone());
+        for &(start, file) in seconds {
+            let hour = self.hours.entry(Tier::Hour.start(start)).or_default();
+            let minute = hour.minutes.entry(start).or_default();
+            if minute.fresh.is_empty() {
+                minute.fresh_since = progress.age;
+            }
+            minute.fresh.push(file);
+            (minute.written, hour.written) = (progress.age, progress.age);
+        }
+    }
+
+    fn roll_minute(&mut self, start: u64, fresh: usize, rollup: File) -> Option<()> {
+        let hour = self.hours.get_mut(&Tier::Hour.start(start))?;
+        let minute = hour.minutes.get_mut(&start).filter(|it| fresh <= it.fresh.len())?;
+        let rolled = Vec::from_iter(minute.fresh.drain(..fresh));
+        minute.fresh_since = minute.written;
+        if hour.is_coarse {
+            hour.rollup = Some(rollup);
+            hour.drop_minutes();
+        } else {
+            (minute.rollup, hour.rollup) = (Some(rollup), None);
+            minute.rolled.extend(rolled.into_iter().filter(|_| !minute.is_coarse));
+        }
+        Some(())
+    }
+
+    /// Does without a file, by its finer or coarser copy if it has one.
+    fn lose(&mut self, file: File) {
+        if self.books.take_if(|books| *books == file).is_some() {
+            let latest = self.progress.latest;
+            self.forgotten = latest.saturating_sub(MEMORY)..latest + HOSTS_AHEAD_SECONDS;
+            self.numbers[Lane::Seals as usize] += 1;
+        }
+        for (span, _) in self.holes.extract_if(.., |(_, holes)| *holes == file) {
+            self.blind.insert(span);
+        }
+        for (&start, hour) in &mut self.hours {
+            if hour.rollup.take_if(|it| *it == file).is_some() && hour.is_coarse {
+                self.blind.insert(Tier::Hour.seconds(start));
+            }
+            let is_lost_for_good = |it: &Minute| it.rollup == Some(file) && it.is_coarse;
+            if hour.rollup.is_some() && hour.minutes.values().any(is_lost_for_good) {
+                hour.drop_minutes();
+            }
+            for (&start, minute) in &mut hour.minutes {
+                if minute.fresh.extract_if(.., |it| *it == file).count() > 0
+                    || is_lost_for_good(minute)
+                {
+                    self.blind.insert(Tier::Minute.seconds(start));
+                }
+                if minute.rollup.take_if(|it| *it == file).is_some() {
+                    minute.fresh.append(&mut minute.rolled);
+                    hour.rollup = None;
+                }
+                if minute.rolled.contains(&file) {
+                    (minute.is_coarse, minute.rolled) = (true, Vec::new());
+                }
+            }
+        }
+    }
+
+    /// Every file of the history, the books and the latest dates first.
+    pub fn files(&self) -> impl Iterator<Item = File> {
+        let dated = self.hours.values().rev().flat_map(|hour| {
+            let minutes = hour.minutes.values().rev();
+            let finer = minutes.flat_map(|it| it.fresh.iter().chain(&it.rollup).chain(&it.rolled));
+            hour.rollup.iter().chain(finer)
+        });
+        self.books.iter().chain(self.holes.iter().map(|(_, file)| file)).chain(dated).copied()
+    }
+
+    /// The files that a server which has `held` should copy from its peers, the most pressing first.
+    pub fn wanted(&self, held: &BTreeSet<File>) -> impl Iterator<Item = File> {
+        self.files().filter(|file| !held.contains(file))
+    }
+
+    /// Those of `held` that neither this manifest nor any later one names. It may be out of date by any amount.
+    pub fn garbage(&self, held: &BTreeSet<File>) -> Vec<File> {
+        let named = BTreeSet::from_iter(self.files());
+        // A leader drafts a number only if no earlier term's change of that number can commit any more.
+        let is_overtaken = |file: &File| {
+            let mut same = held
+                .range(file..)
+                .take_while(|it| (it.lane, it.number) == (file.lane, file.number));
+            same.any(|other| other.term > file.term)
+        };
+        let is_decided = |file: &File| file.number <= self.number(file.lane) || is_overtaken(file);
+        held.iter().filter(|file| !named.contains(file) && is_decided(file)).copied().collect()
+    }
+}

@@ -1,0 +1,110 @@
+//! Makes coarser files from finer ones, one job at a time.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use bytes::Bytes;
+use tailbound_feed::{Stored, Sum, Tier};
+use tailbound_model::JobId;
+
+use crate::{
+    File, Files, Ranges, Unreadable,
+    block::{Builder, Reader, Row},
+    manifest::Hour,
+    steps::Steps,
+};
+
+/// Adds `more` to the cell under `key`. The verdicts of the first to come stand.
+pub(crate) fn add<K: Ord>(cells: &mut BTreeMap<K, Stored>, key: K, more: Stored) {
+    match cells.entry(key) {
+        Entry::Occupied(cell) => cell.into_mut().merge(&more),
+        Entry::Vacant(place) => drop(place.insert(more)),
+    }
+}
+
+fn gather(
+    readers: &mut [Reader<impl Files>],
+    job: JobId,
+    cells: &mut BTreeMap<u64, Stored>,
+) -> Result<(), Unreadable> {
+    for reader in readers {
+        let own = reader.take(job)?.unwrap_or_default().cells;
+        own.into_iter().for_each(|(start, more)| add(cells, start, more));
+    }
+    Ok(())
+}
+
+fn row(start: u64, cell: Stored) -> Row {
+    Row { cells: vec![(start, cell)], ..Row::default() }
+}
+
+/// The rollup that holds the minute at `start`, with that minute's fresh files in it too.
+///
+/// It adds up again only the jobs that those files have. Where the earlier seconds have been dropped, late
+/// requests join the counts and quantiles, but change no second's verdict.
+pub(crate) fn of_minute(files: &impl Files, hour: &Hour, start: u64) -> Result<Bytes, Unreadable> {
+    let minute = &hour.minutes[&start];
+    let (start, old) = match hour.is_coarse {
+        true => (Tier::Hour.start(start), hour.rollup),
+        false => (start, minute.rollup),
+    };
+    let mut old = Reader::open_all(files, old)?;
+    let mut fresh = Reader::open_all(files, minute.fresh.iter().copied())?;
+    let mut rolled = Reader::open_all(files, minute.rolled.iter().copied())?;
+    let mut block = Builder::default();
+    while let Some(job) = Reader::next_job(old.iter().chain(&fresh)) {
+        let mut seconds = BTreeMap::new();
+        gather(&mut fresh, job, &mut seconds)?;
+        if seconds.is_empty() {
+            for reader in &mut old {
+                reader.take_encoded(job)?.inspect(|row| block.push_encoded(job, row));
+            }
+            continue;
+        }
+        gather(&mut rolled, job, &mut seconds)?;
+        let (mut sum, mut whole) = (Sum::default(), BTreeMap::new());
+        seconds.iter().for_each(|(second, cell)| sum.add(Some(*second), cell));
+        gather(&mut old, job, &mut whole)?;
+        whole.retain(|_, _| hour.is_coarse || minute.is_coarse);
+        add(&mut whole, start, sum.finish());
+        block.push(job, &Row { cells: whole.into_iter().collect(), ..Row::default() });
+    }
+    Ok(block.finish())
+}
+
+pub(crate) fn of_hour(files: &impl Files, hour: &Hour, start: u64) -> Result<Bytes, Unreadable> {
+    let mut minutes = Reader::open_all(files, hour.minutes.values().filter_map(|it| it.rollup))?;
+    let mut block = Builder::default();
+    while let Some(job) = Reader::next_job(&minutes) {
+        let (mut sum, mut cells) = (Sum::default(), BTreeMap::new());
+        gather(&mut minutes, job, &mut cells)?;
+        cells.values().for_each(|cell| sum.add(None, cell));
+        block.push(job, &row(start, sum.finish()));
+    }
+    Ok(block.finish())
+}
+
+/// A job's holes in all of the files.
+pub(crate) fn holes(readers: &mut [Reader<impl Files>], job: JobId) -> Result<Steps, Unreadable> {
+    let rows: Result<Vec<_>, _> = readers.iter_mut().map(|reader| reader.take(job)).collect();
+    Ok(rows?.iter().flatten().flat_map(|row| row.holes.runs()).collect())
+}
+
+/// Holes that have been filled cancel out, and those in `blind` seconds no longer matter.
+pub(crate) fn of_holes(
+    files: &impl Files,
+    merged: impl Iterator<Item = File>,
+    blind: &Ranges,
+) -> Result<Bytes, Unreadable> {
+    let (mut readers, mut block) = (Reader::open_all(files, merged)?, Builder::default());
+    while let Some(job) = Reader::next_job(&readers) {
+        let all = holes(&mut readers, job)?;
+        let holes: Steps = all
+            .runs()
+            .flat_map(|(run, tasks)| blind.gaps(run).map(move |it| (it, tasks)))
+            .collect();
+        if !holes.is_empty() {
+            block.push(job, &Row { holes, ..Row::default() });
+        }
+    }
+    Ok(block.finish())
+}

@@ -1,0 +1,229 @@
+//! The leader's end: counts bundles, and seals what it has counted into files.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, hash_map::Entry},
+    mem,
+    ops::Range,
+};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use tailbound_feed::{Bundle, Cell, Stored, Tier};
+use tailbound_model::{HostName, JobId, Mono};
+
+use crate::{
+    Change, Draft, File, Files, Lane, Life, MEMORY, Manifest, Receipt, Unreadable,
+    block::{Builder, Row},
+    books::Books,
+    debts::Charges,
+    file::decode,
+    manifest::{Edit, Progress, Seal},
+};
+
+/// A second is whole once the next has arrived too, which is this long after it began, less a margin.
+const SETTLE_SECONDS: u64 = 3;
+/// If time has moved on by more, there was an outage or a leap.
+pub(crate) const STRIDE_SECONDS: u64 = 60;
+/// With one more bundle, a seal holds some 100 MB of cells.
+const MAX_CELLS: usize = 200_000;
+/// Each minute takes a file.
+const MAX_MINUTES: usize = 64;
+/// Each step of time can add one.
+const MAX_SETTLED_STRETCHES: usize = 32;
+
+/// What has been counted since the last seal. The order of its maps reaches no result.
+#[derive(Debug, Default)]
+struct Open {
+    cells: HashMap<(u64, JobId), Stored, FixedState>,
+    /// What vouches add to [`Cell::measured`] and [`Cell::spans_measured`].
+    vouched: HashMap<(u64, JobId), [u64; 2], FixedState>,
+    minutes: BTreeSet<u64>,
+    charges: Charges,
+}
+
+impl Open {
+    fn add(&mut self, key: (u64, JobId), more: Stored) {
+        self.minutes.insert(Tier::Minute.start(key.0));
+        match self.cells.entry(key) {
+            Entry::Occupied(cell) => cell.into_mut().merge(&more),
+            Entry::Vacant(place) => drop(place.insert(more)),
+        }
+    }
+
+    /// A block for each minute.
+    fn seconds(&mut self) -> BTreeMap<u64, Builder> {
+        for (key, [measured, spans_measured]) in mem::take(&mut self.vouched) {
+            self.add(key, Cell { measured, spans_measured, ..Cell::default() }.into());
+        }
+        let place = |&(second, job): &(u64, JobId)| (Tier::Minute.start(second), job, second);
+        let mut places = Vec::from_iter(self.cells.keys().map(place));
+        places.sort_unstable();
+        let mut blocks = BTreeMap::<u64, Builder>::new();
+        for row in places.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
+            let (minute, job, _) = row[0];
+            let cells = row.iter().filter_map(|it| Some((it.2, self.cells.remove(&(it.2, job))?)));
+            blocks
+                .entry(minute)
+                .or_default()
+                .push(job, &Row { cells: cells.collect(), ..Row::default() });
+        }
+        blocks
+    }
+
+    /// A block of the changes to the holes, with the seconds that it spans.
+    fn holes(self) -> Option<(Range<u64>, Builder)> {
+        let mut runs = Vec::from_iter(self.charges.0.into_iter().filter(|(_, tasks)| *tasks != 0));
+        runs.sort_unstable_by_key(|((job, _), _)| *job);
+        let seconds = runs.iter().map(|((_, seconds), _)| seconds.clone());
+        let span = seconds.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
+        let mut block = Builder::default();
+        for row in runs.chunk_by(|a, b| a.0.0 == b.0.0) {
+            let holes = row.iter().map(|((_, seconds), tasks)| (seconds.clone(), *tasks)).collect();
+            block.push(row[0].0.0, &Row { holes, ..Row::default() });
+        }
+        Some((span, block))
+    }
+}
+
+/// What has become of a [`Sealer`]'s last seal.
+#[derive(Debug, PartialEq)]
+pub enum Outcome {
+    /// Nothing new.
+    Unchanged,
+    /// It is committed, and these may go to their hosts.
+    Committed(Vec<Receipt>),
+    /// Another change has taken its place. Open a new sealer, and give that the inbox again.
+    Superseded,
+}
+
+/// Makes the changes of [`Lane::Seals`], on the leader.
+#[derive(Debug)]
+pub struct Sealer {
+    term: u64,
+    /// The number of the last seal that it knows to be committed.
+    number: u64,
+    books: Books,
+    progress: Progress,
+    forgotten: Range<u64>,
+    /// The history's age at some moment.
+    aged: (u64, Mono),
+    open: Open,
+    /// The books of the seal that is under way, and the receipts that wait for it.
+    sealed: Option<(File, Vec<Receipt>)>,
+}
+
+impl Sealer {
+    /// Goes on from `manifest`, which has every change of the terms before this `term`.
+    pub fn open(
+        (now, term): (Mono, u64),
+        manifest: &Manifest,
+        files: &impl Files,
+    ) -> Result<Self, Unreadable> {
+        let read = |file: File| {
+            let content = files.read(file, 0..file.bytes)?;
+            if file.is(&content) { decode(file, &content) } else { Err(Unreadable::Damaged(file)) }
+        };
+        Ok(Self {
+            term,
+            number: manifest.number(Lane::Seals),
+            books: manifest.books.map(read).transpose()?.unwrap_or_default(),
+            progress: manifest.progress.clone(),
+            forgotten: manifest.forgotten.clone(),
+            aged: (manifest.progress.age, now),
+            open: Open::default(),
+            sealed: None,
+        })
+    }
+
+    /// Whether it should be given another bundle before its next seal.
+    pub fn has_room(&self) -> bool {
+        let Open { cells, vouched, minutes, charges } = &self.open;
+        cells.len() + vouched.len() + charges.0.len() < MAX_CELLS && minutes.len() < MAX_MINUTES
+    }
+
+    fn age(&self, now: Mono) -> u64 {
+        self.aged.0 + now.since(self.aged.1).as_secs()
+    }
+
+    /// Counts a bundle unless any of it has been counted, and says whether it did. Its hosts get receipts either way.
+    pub fn handle_bundle(&mut self, now: Mono, bundle: Bundle) -> bool {
+        let age = self.age(now);
+        let Open { vouched, charges, .. } = &mut self.open;
+        let is_new =
+            self.books.admit((age, &self.forgotten), &bundle.contributors, charges, |it| {
+                let [measured, spans] = vouched.entry((it.second, it.job)).or_default();
+                *measured = measured.saturating_add(it.measured);
+                *spans = spans.saturating_add(it.spans_measured);
+            });
+        if is_new {
+            bundle.cells.into_iter().for_each(|(key, cell)| self.open.add(key, cell.into()));
+        }
+        is_new
+    }
+
+    /// Seals what it has counted, unless the last seal is still under way. Call it about once a second.
+    ///
+    /// `hosts` has every host with a life that reaches past [`Manifest::settled_until`], even if that life has
+    /// ended. The lives are read only for hosts that are late.
+    pub fn seal<'a>(
+        &mut self,
+        (now, now_second): (Mono, u64),
+        hosts: impl Iterator<Item = (&'a HostName, impl IntoIterator<Item = Life>)>,
+    ) -> Option<Draft> {
+        if self.sealed.is_some() {
+            return None;
+        }
+        let stretches = self.advance(now, now_second);
+        hosts.for_each(|host| self.books.settle(&stretches, host, &mut self.open.charges));
+        let receipts = self.books.close(self.progress.age, now_second);
+
+        let (number, mut files) = (self.number + 1, Vec::new());
+        let mut name = |content: Bytes| {
+            files.push_mut((File::of((Lane::Seals, number, self.term), &content), content)).0
+        };
+        let mut open = mem::take(&mut self.open);
+        let seal = Seal {
+            books: name(tailbound_codec::encode(&self.books).into()),
+            seconds: open.seconds().into_iter().map(|(at, it)| (at, name(it.finish()))).collect(),
+            holes: open.holes().map(|(span, block)| (span, name(block.finish()))),
+            progress: self.progress.clone(),
+        };
+        self.sealed = Some((seal.books, receipts));
+        Some(Draft::new(Change { number, edit: Edit::Seal(Box::new(seal)) }, files))
+    }
+
+    /// Moves on to the present, and returns the seconds that are to be settled.
+    ///
+    /// Time may have stepped either way. Settling a second again charges nothing twice, but the ledger no longer
+    /// has the lives of long ago, so a leap passes over what was settled before.
+    fn advance(&mut self, now: Mono, now_second: u64) -> Vec<Range<u64>> {
+        let (age, due) = (self.age(now), now_second.saturating_sub(SETTLE_SECONDS));
+        let (settled, from) = (&self.progress.settled, self.progress.until);
+        let stretches = match due.checked_sub(from) {
+            None | Some(0) => Vec::new(),
+            Some(..=STRIDE_SECONDS) => Vec::from_iter(std::iter::once(from..due)),
+            // No host holds anything older, so that stays unsettled and uncovered.
+            Some(_) => settled.gaps(from.max(due.saturating_sub(MEMORY))..due).collect(),
+        };
+        stretches.iter().for_each(|seconds| self.progress.settled.insert(seconds.clone()));
+        let first = stretches.first().map(|seconds| seconds.start);
+        self.progress.first = first.into_iter().chain(self.progress.first).min();
+        self.progress.settled.shrink_to(MAX_SETTLED_STRETCHES);
+        (self.progress.until, self.progress.age) = (due, age);
+        self.progress.latest = self.progress.latest.max(now_second);
+        stretches
+    }
+
+    /// Call it whenever the manifest has changed.
+    pub fn handle_manifest(&mut self, manifest: &Manifest) -> Outcome {
+        let number = manifest.number(Lane::Seals);
+        if number == self.number {
+            return Outcome::Unchanged;
+        }
+        let is_ours =
+            |(books, _): &mut (File, _)| number == books.number && manifest.books == Some(*books);
+        let Some((_, receipts)) = self.sealed.take_if(is_ours) else { return Outcome::Superseded };
+        (self.number, self.forgotten) = (number, manifest.forgotten.clone());
+        Outcome::Committed(receipts)
+    }
+}

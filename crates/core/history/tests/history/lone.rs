@@ -1,0 +1,315 @@
+//! One server and two hosts, through what takes too long for the simulation or is beyond its faults.
+
+use std::{ops::Range, time::Duration};
+
+use tailbound_feed::{Bundle, Cell, Window, WindowQuery};
+use tailbound_history::{
+    Change, Chore, Draft, Life, Manifest, Outbox, Outcome, Sealer, Stale, Unreadable,
+};
+use tailbound_model::{HostName, Incarnation, JobId, Mono};
+
+use crate::{
+    disk::Disk,
+    host::{delta, requests},
+    server::name,
+};
+
+const JOB: JobId = JobId(1);
+/// A full hour.
+const EPOCH: u64 = 1_800_000_000;
+const DAY: u64 = 86_400;
+/// Each host's, in each second.
+const REQUESTS: u64 = 100;
+
+struct Host {
+    name: HostName,
+    outbox: Outbox,
+    /// Its tasks by the ledger, and in truth.
+    granted: usize,
+    running: u64,
+    is_cut_off: bool,
+    millis: u64,
+}
+
+struct Lone {
+    now: Mono,
+    second: u64,
+    max_bytes: u64,
+    manifest: Manifest,
+    disk: Disk,
+    sealer: Sealer,
+    hosts: [Host; 2],
+    resent: Vec<Bundle>,
+    written: u64,
+}
+
+impl Lone {
+    fn new(max_bytes: u64) -> Self {
+        let (now, manifest, disk) = (Mono(0), Manifest::default(), Disk::default());
+        let sealer = Sealer::open((now, 1), &manifest, &disk).unwrap();
+        let hosts = ["a", "b"].map(|name| Host {
+            name: name.parse().unwrap(),
+            outbox: Outbox::new(Incarnation(1), 16 << 20),
+            granted: 1,
+            running: 1,
+            is_cut_off: false,
+            millis: 3,
+        });
+        Self {
+            now,
+            second: EPOCH,
+            max_bytes,
+            manifest,
+            disk,
+            sealer,
+            hosts,
+            resent: Vec::new(),
+            written: 0,
+        }
+    }
+
+    fn store(&mut self, draft: &mut Draft) -> Change {
+        self.disk.0.extend(draft.files().iter().cloned());
+        let files = Vec::from_iter(draft.files().iter().map(|it| it.0));
+        self.written += files.iter().map(|it| it.bytes).sum::<u64>();
+        draft.handle_stored(&name(0), &files);
+        draft.proposal(&[name(0)]).unwrap().clone()
+    }
+
+    fn commit(&mut self, mut draft: Draft) {
+        let change = self.store(&mut draft);
+        self.manifest.apply(&change).unwrap();
+    }
+
+    fn draft_seal(&mut self) -> Draft {
+        let life = Life { job: JOB, seconds: EPOCH..u64::MAX };
+        let lives = self.hosts.iter().map(|host| (&host.name, vec![life.clone(); host.granted]));
+        self.sealer.seal((self.now, self.second), lives).unwrap()
+    }
+
+    fn seal(&mut self) {
+        let draft = self.draft_seal();
+        self.commit(draft);
+        let Outcome::Committed(receipts) = self.sealer.handle_manifest(&self.manifest) else {
+            panic!()
+        };
+        for receipt in receipts {
+            let host = self.hosts.iter_mut().find(|host| host.name == receipt.host).unwrap();
+            self.resent.extend(host.outbox.handle_receipt(&receipt).into_iter().map(|it| it.1));
+        }
+        while let Some(chore) = self.manifest.next_chore(self.max_bytes) {
+            self.commit(chore.draft(1, &self.manifest, &self.disk).unwrap());
+        }
+    }
+
+    fn reopen(&mut self) {
+        self.sealer = Sealer::open((self.now, 1), &self.manifest, &self.disk).unwrap();
+    }
+
+    /// It seals at every `interval`.
+    fn run_sealing(&mut self, seconds: u64, interval: u64) {
+        for passed in 1..=seconds {
+            (self.now, self.second) = (self.now + Duration::from_secs(1), self.second + 1);
+            for host in &mut self.hosts {
+                let (mut bundle, tasks) = (delta(&host.name, self.second - 1), host.running);
+                let series = requests(REQUESTS * tasks, host.millis);
+                let cell = Cell { series, tasks, measured: 1000 * tasks, ..Cell::default() };
+                bundle.cells.insert((self.second - 1, JOB), cell);
+                let bundle = host.outbox.push(self.now, bundle);
+                self.resent.extend((!host.is_cut_off).then_some(bundle));
+            }
+            for bundle in std::mem::take(&mut self.resent) {
+                self.sealer.handle_bundle(self.now, bundle);
+            }
+            if passed.is_multiple_of(interval) {
+                self.seal();
+            }
+        }
+        self.manifest.garbage(&self.disk.held()).iter().for_each(|it| drop(self.disk.0.remove(it)));
+    }
+
+    fn run(&mut self, seconds: u64) {
+        self.run_sealing(seconds, 1);
+    }
+
+    /// No host reports, and the leader seals now and then.
+    fn idle(&mut self, seconds: u64) {
+        self.hosts.iter_mut().for_each(|host| host.granted = 0);
+        for _ in 0..seconds / 3600 {
+            (self.now, self.second) = (self.now + Duration::from_secs(3600), self.second + 3600);
+            self.seal();
+        }
+        self.hosts.iter_mut().for_each(|host| host.granted = 1);
+    }
+
+    fn windows(&self, seconds: Range<u64>, step: u64) -> Vec<Window> {
+        self.manifest.windows(&WindowQuery::requests(JOB, seconds, step), &self.disk).unwrap()
+    }
+
+    /// The different lengths, counts and coverages of those windows.
+    fn kinds(&self, seconds: Range<u64>, step: u64) -> Vec<(u64, u64, f64)> {
+        let windows = self.windows(seconds, step).into_iter();
+        let mut kinds =
+            Vec::from_iter(windows.map(|it| (it.seconds, it.sketch.count(), it.coverage)));
+        kinds.dedup();
+        kinds
+    }
+}
+
+const WHOLE: (u64, u64, f64) = (1, 2 * REQUESTS, 1.0);
+
+#[test]
+fn one_hosts_extra_task_does_not_fill_anothers_hole() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.run(10);
+    (lone.hosts[0].running, lone.hosts[1].is_cut_off) = (2, true);
+    lone.run(20);
+    assert_eq!(lone.kinds(EPOCH + 10..EPOCH + 25, 1), [(1, 2 * REQUESTS, 2.0 / 3.0)]);
+    lone.hosts[1].is_cut_off = false;
+    lone.run(10);
+    assert_eq!(lone.kinds(EPOCH + 10..EPOCH + 35, 1), [(1, 3 * REQUESTS, 1.0)]);
+}
+
+#[test]
+fn a_host_that_is_an_hour_late_catches_up_at_ten_times_and_its_bad_seconds_count() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.run(60);
+    lone.hosts[1].is_cut_off = true;
+    for millis in [3, 90, 3] {
+        lone.hosts[1].millis = millis;
+        lone.run_sealing(1200, 20);
+    }
+    assert_eq!(lone.kinds(EPOCH + 60..EPOCH + 3600, 60), [(60, 60 * REQUESTS, 0.5)]);
+    lone.hosts[1].is_cut_off = false;
+    lone.run(360);
+    assert_eq!(lone.kinds(EPOCH + 60..lone.second - 5, 1), [WHOLE]);
+    for step in [60, 3600] {
+        let windows = lone.windows(EPOCH..EPOCH + 3600, step);
+        assert_eq!(windows.iter().map(|it| it.verdicts.bad_seconds()).sum::<u64>(), 1200);
+    }
+}
+
+#[test]
+fn seconds_become_minutes_and_hours_by_the_time_that_has_passed_and_keep_their_counts() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.run(10);
+    lone.hosts[0].millis = 90;
+    lone.run(5);
+    lone.hosts[0].millis = 3;
+    lone.run(165);
+    for (idle, length) in [(3600, 1), (3600, 60), (DAY, 60), (DAY, 3600), (33 * DAY, 3600)] {
+        lone.idle(idle);
+        let windows = lone.windows(EPOCH..EPOCH + 3600, 1);
+        assert_eq!(windows.last().unwrap().seconds, length);
+        assert_eq!(windows.iter().map(|it| it.sketch.count()).sum::<u64>(), 180 * 2 * REQUESTS);
+        assert_eq!(windows.iter().map(|it| it.verdicts.bad_seconds()).sum::<u64>(), 5);
+        let mut totals = Vec::new();
+        lone.manifest
+            .totals(0..u64::MAX, &lone.disk, |job, all| totals.push((job, all.sketch.count())))
+            .unwrap();
+        assert_eq!(totals, [(JOB, 180 * 2 * REQUESTS)]);
+    }
+    lone.idle(2 * DAY);
+    assert!(lone.windows(EPOCH..EPOCH + 3600, 1).iter().all(|it| it.coverage == 0.0));
+    assert!(lone.manifest.room() <= 8 * 4096, "{}", lone.manifest.room());
+}
+
+#[test]
+fn a_small_limit_costs_detail_and_no_count_even_of_a_late_host() {
+    let limit = 700 << 10;
+    let mut lone = Lone::new(limit);
+    for hour in 0..4 {
+        lone.hosts[1].is_cut_off = hour == 1;
+        for _ in 0..12 {
+            lone.run_sealing(300, if hour == 2 { 1 } else { 10 });
+            assert!(lone.disk.room() <= 3 * limit, "{}", lone.disk.room());
+        }
+    }
+    assert!(lone.disk.room() <= limit, "{}", lone.disk.room());
+    assert_eq!(lone.kinds(EPOCH + 3600..EPOCH + 3 * 3600, 3600), [(3600, 7200 * REQUESTS, 1.0)]);
+}
+
+#[test]
+fn a_wrong_clock_erases_nothing_and_what_comes_after_it_is_whole() {
+    for off in [12, 90, 5 * 3600, 1000 * DAY].into_iter().flat_map(|it| [it as i64, -(it as i64)]) {
+        let mut lone = Lone::new(u64::MAX);
+        lone.run(300);
+        let right = lone.second;
+        lone.second = right.saturating_add_signed(off);
+        lone.run(5);
+        lone.second = right + 5;
+        lone.run(300);
+        let all = lone.windows(0..u64::MAX, u64::MAX);
+        assert_eq!(all[0].sketch.count(), 605 * 2 * REQUESTS, "{off}");
+        assert_eq!(lone.kinds(EPOCH + 1..EPOCH + 200, 1), [WHOLE], "{off}");
+        assert_eq!(lone.kinds(right + 100..lone.second - 5, 1), [WHOLE], "{off}");
+        assert!(lone.windows(right..right + 5, 1).iter().all(|it| it.coverage == 0.0), "{off}");
+    }
+}
+
+#[test]
+fn no_damaged_bit_reaches_an_answer() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.run(6);
+    let (query, sound) = (WindowQuery::requests(JOB, 0..u64::MAX, 1), lone.disk.clone());
+    for file in sound.held() {
+        for at in 0..file.bytes as usize {
+            lone.disk = sound.clone();
+            lone.disk.damage(file, at);
+            let read = lone.manifest.windows(&query, &lone.disk).err();
+            let opened = Sealer::open((lone.now, 1), &lone.manifest, &lone.disk).err();
+            assert_eq!(read.or(opened), Some(Unreadable::Damaged(file)), "byte {at}");
+        }
+    }
+}
+
+#[test]
+fn the_loss_of_any_file_on_all_servers_shows_as_coverage_and_counts_nothing_twice() {
+    let begin = || {
+        let mut lone = Lone::new(u64::MAX);
+        lone.second += 3480;
+        lone.run_sealing(60, 30);
+        lone.hosts[1].is_cut_off = true;
+        lone.run_sealing(390, 30);
+        lone
+    };
+    for file in begin().manifest.files() {
+        let mut lone = begin();
+        // The hosts never hear that the last deltas were counted.
+        lone.run_sealing(5, 60);
+        let held = lone.disk.clone();
+        lone.commit(Chore::lose(file).draft(1, &lone.manifest, &Disk::default()).unwrap());
+        assert!(lone.manifest.files().all(|it| it != file && held.0.contains_key(&it)));
+        lone.disk.0.remove(&file);
+        lone.reopen();
+        lone.hosts[1].is_cut_off = false;
+        lone.run(100);
+        for window in
+            [1, 60].into_iter().flat_map(|step| lone.windows(EPOCH + 3480..lone.second, step))
+        {
+            let (count, served) = (window.sketch.count(), window.seconds * 2 * REQUESTS);
+            assert!(
+                count <= served && (window.coverage < 1.0 || count == served),
+                "{file}: {window:?}"
+            );
+        }
+        assert_eq!(lone.kinds(lone.second - 60..lone.second - 5, 1), [WHOLE], "{file}");
+    }
+}
+
+#[test]
+fn a_fence_voids_a_draft_that_a_server_may_no_longer_hold_and_its_deltas_count_once() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.run(10);
+    lone.run_sealing(5, 60);
+    let mut draft = lone.draft_seal();
+    let change = lone.store(&mut draft);
+    assert!(lone.manifest.garbage(&lone.disk.held()).is_empty());
+    lone.manifest.apply(&Change::fence()).unwrap();
+    assert_eq!(lone.manifest.apply(&change), Err(Stale));
+    assert_eq!(lone.manifest.garbage(&lone.disk.held()).len(), draft.files().len());
+    assert_eq!(lone.sealer.handle_manifest(&lone.manifest), Outcome::Superseded);
+    lone.reopen();
+    lone.run(20);
+    assert_eq!(lone.kinds(EPOCH + 1..EPOCH + 30, 1), [WHOLE]);
+}
