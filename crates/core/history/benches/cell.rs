@@ -159,8 +159,12 @@ impl Leader<'_> {
         self.commit(draft);
         assert!(matches!(self.sealer.handle_manifest(&self.manifest), Outcome::Committed(_)));
         while let Some(chore) = self.manifest.next_chore(u64::MAX) {
+            let (began, name) = (Instant::now(), format!("{chore:?}"));
             let draft =
                 self.costs.time("upkeep", || chore.draft(1, &self.manifest, &self.files).unwrap());
+            if name.contains("RollMinute") {
+                println!("  {name} took {:.1?}", began.elapsed());
+            }
             self.commit(draft);
         }
     }
@@ -235,7 +239,7 @@ fn main() {
     (0..20).for_each(|_| leader.step(all.clone()));
     leader.costs = Costs::default();
     (EPOCH + 60..EPOCH + 120).for_each(|second| leader.count(TOP_RELAYS, second));
-    leader.run(1, 0..0, "one host's late minute, in all");
+    leader.run(1, 0..0, "a seal of one host's late minute");
     leader.run(9, 0..0, "no host is heard");
     for second in EPOCH + 200..EPOCH + 210 {
         all.clone().for_each(|group| leader.count(group, second));
