@@ -1,4 +1,4 @@
-//! The layout of every file but the books: a row for each job, in order.
+//! The layout of every file but the books and the names: a row for each job, in order.
 //!
 //! Rows are in pages, and an index at the end has each page's first job and checksum. So one job's row
 //! costs three small reads, and a walk over all jobs holds one page of each file.

@@ -3,7 +3,7 @@
 use std::{fmt, ops::Range, str::FromStr};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// One of the two series of changes. Each has one change under way at a time.
@@ -86,6 +86,16 @@ pub enum Unreadable {
 pub trait Files {
     /// The `bytes` of the file, or fewer if it is too short. The caller checks them.
     fn read(&self, file: File, bytes: Range<u64>) -> Result<Bytes, Unreadable>;
+}
+
+/// Reads a file that is one value, or gives the default if there is none.
+pub(crate) fn load<T: DeserializeOwned + Default>(
+    files: &impl Files,
+    file: Option<File>,
+) -> Result<T, Unreadable> {
+    let Some(file) = file else { return Ok(T::default()) };
+    let content = files.read(file, 0..file.bytes)?;
+    if file.is(&content) { decode(file, &content) } else { Err(Unreadable::Damaged(file)) }
 }
 
 /// Decodes a part of `file` that has passed its checksum.

@@ -33,15 +33,29 @@ pub(crate) struct Progress {
     pub age: u64,
 }
 
+/// What one seal has of one minute.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub file: File,
+    /// A bit for each of the minute's seconds that it has cells of.
+    pub seconds: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Minute {
     pub rollup: Option<File>,
     pub is_coarse: bool,
-    pub rolled: Vec<File>,
-    pub fresh: Vec<File>,
+    pub rolled: Vec<Part>,
+    pub fresh: Vec<Part>,
     /// The history's age when the first of the fresh files came, and when any did last.
     pub fresh_since: u64,
     pub written: u64,
+}
+
+impl Minute {
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.fresh.iter().chain(&self.rolled)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -69,8 +83,10 @@ impl Hour {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seal {
     pub books: File,
+    /// Unless they are as before.
+    pub names: Option<File>,
     /// By minute.
-    pub seconds: Vec<(u64, File)>,
+    pub seconds: Vec<(u64, Part)>,
     pub holes: Option<(Range<u64>, File)>,
     pub progress: Progress,
 }
@@ -136,6 +152,7 @@ pub struct Manifest {
     /// The last change of each lane.
     numbers: [u64; 2],
     pub(crate) books: Option<File>,
+    pub(crate) names: Option<File>,
     pub(crate) progress: Progress,
     pub(crate) hours: BTreeMap<u64, Hour>,
     /// They add up, and each has the seconds that it spans.
@@ -193,16 +210,17 @@ impl Manifest {
         Ok(())
     }
 
-    fn seal(&mut self, Seal { books, seconds, holes, progress }: &Seal) {
+    fn seal(&mut self, Seal { books, names, seconds, holes, progress }: &Seal) {
         (self.books, self.progress) = (Some(*books), progress.clone());
+        self.names = names.or(self.names);
         self.holes.extend(holes.clone());
-        for &(start, file) in seconds {
+        for &(start, part) in seconds {
             let hour = self.hours.entry(Tier::Hour.start(start)).or_default();
             let minute = hour.minutes.entry(start).or_default();
             if minute.fresh.is_empty() {
                 minute.fresh_since = progress.age;
             }
-            minute.fresh.push(file);
+            minute.fresh.push(part);
             (minute.written, hour.written) = (progress.age, progress.age);
         }
     }
@@ -229,6 +247,9 @@ impl Manifest {
             self.forgotten = latest.saturating_sub(MEMORY)..latest + HOSTS_AHEAD_SECONDS;
             self.numbers[Lane::Seals as usize] += 1;
         }
+        if self.names.take_if(|names| *names == file).is_some() {
+            self.numbers[Lane::Seals as usize] += 1;
+        }
         for (span, _) in self.holes.extract_if(.., |(_, holes)| *holes == file) {
             self.blind.insert(span);
         }
@@ -241,7 +262,7 @@ impl Manifest {
                 hour.drop_minutes();
             }
             for (&start, minute) in &mut hour.minutes {
-                if minute.fresh.extract_if(.., |it| *it == file).count() > 0
+                if minute.fresh.extract_if(.., |it| it.file == file).count() > 0
                     || is_lost_for_good(minute)
                 {
                     self.blind.insert(Tier::Minute.seconds(start));
@@ -250,7 +271,7 @@ impl Manifest {
                     minute.fresh.append(&mut minute.rolled);
                     hour.rollup = None;
                 }
-                if minute.rolled.contains(&file) {
+                if minute.rolled.iter().any(|it| it.file == file) {
                     (minute.is_coarse, minute.rolled) = (true, Vec::new());
                 }
             }
@@ -261,10 +282,16 @@ impl Manifest {
     pub fn files(&self) -> impl Iterator<Item = File> {
         let dated = self.hours.values().rev().flat_map(|hour| {
             let minutes = hour.minutes.values().rev();
-            let finer = minutes.flat_map(|it| it.fresh.iter().chain(&it.rollup).chain(&it.rolled));
+            let finer =
+                minutes.flat_map(|it| it.rollup.iter().chain(it.parts().map(|it| &it.file)));
             hour.rollup.iter().chain(finer)
         });
-        self.books.iter().chain(self.holes.iter().map(|(_, file)| file)).chain(dated).copied()
+        self.books
+            .iter()
+            .chain(&self.names)
+            .chain(self.holes.iter().map(|(_, file)| file))
+            .chain(dated)
+            .copied()
     }
 
     /// The files that a server which has `held` should copy from its peers, the most pressing first.

@@ -2,13 +2,15 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use tailbound_feed::{Stored, Sum, Tier, Window, WindowQuery};
-use tailbound_model::JobId;
+use tailbound_feed::{ALL_BATCH, Account, Names, Stored, Sum, Tier, Window, WindowQuery, called};
+use tailbound_model::{JobId, JobKey};
 use tailbound_sketch::Which;
 
 use crate::{
     File, Files, Manifest, Ranges, Unreadable,
     block::Reader,
+    file::load,
+    manifest::Minute,
     ranges::overlap,
     rollup::{self, add},
     sealer::STRIDE_SECONDS,
@@ -34,6 +36,13 @@ impl Grid {
     }
 }
 
+/// A bit for each second of the minute that lies in `seconds`.
+fn bits(minute: u64, seconds: &Range<u64>) -> u64 {
+    let before =
+        |second: u64| (1 << second.saturating_sub(minute).min(Tier::Minute.length())) - 1u64;
+    before(seconds.end) & !before(seconds.start)
+}
+
 /// The period that all of a file's cells are counted in, unless they are counted as single seconds.
 type Period = Option<(u64, Tier)>;
 
@@ -47,7 +56,11 @@ struct Reading<'a, F> {
 }
 
 impl<F: Files> Reading<'_, F> {
-    fn windows(&mut self, job: JobId, which: Which) -> Result<Vec<Window>, Unreadable> {
+    fn next_job(&self) -> Option<JobId> {
+        Reader::next_job(self.cells.iter().map(|(_, it)| it).chain(&self.holes))
+    }
+
+    fn cells(&mut self, job: JobId) -> Result<BTreeMap<(u64, Tier), Stored>, Unreadable> {
         let mut cells = BTreeMap::<(u64, Tier), Stored>::new();
         for (period, reader) in &mut self.cells {
             for (second, more) in reader.take(job)?.unwrap_or_default().cells {
@@ -55,10 +68,20 @@ impl<F: Files> Reading<'_, F> {
             }
         }
         cells.retain(|(start, tier), _| overlap(&tier.seconds(*start), &self.grid.range) > 0);
+        Ok(cells)
+    }
+
+    /// Cells before `own_from` are another job's, from before a backup was restored.
+    fn windows(
+        &mut self,
+        (job, own_from): (JobId, u64),
+        which: Which,
+    ) -> Result<Vec<Window>, Unreadable> {
+        let cells = self.cells(job)?.split_off(&(own_from, Tier::Second));
         let holes = Holes::of(&rollup::holes(&mut self.holes, job)?);
         let (mut cells, mut windows, mut reached) = (cells.into_iter().peekable(), Vec::new(), 0);
         loop {
-            let hole = holes.next(reached.max(self.grid.range.start));
+            let hole = holes.next(reached.max(self.grid.range.start).max(own_from));
             let hole = hole.filter(|second| *second < self.grid.range.end);
             let Some(first) =
                 cells.peek().map(|((start, _), _)| *start).into_iter().chain(hole).min()
@@ -93,7 +116,10 @@ impl Manifest {
         query: &WindowQuery,
         files: &impl Files,
     ) -> Result<Vec<Window>, Unreadable> {
-        self.reading(query.from..query.to, query.step, files)?.windows(query.job, query.which)
+        let names: Names = load(files, self.names)?;
+        let own_from = names.of_cell(query.job).map_or(0, |named| named.from);
+        self.reading(query.from..query.to, query.step, files)?
+            .windows((query.job, own_from), query.which)
     }
 
     /// Gives `visit` each job's requests over all of `seconds`, in order of job.
@@ -104,15 +130,56 @@ impl Manifest {
         mut visit: impl FnMut(JobId, Window),
     ) -> Result<(), Unreadable> {
         let mut reading = self.reading(seconds, u64::MAX, files)?;
-        while let Some(job) =
-            Reader::next_job(reading.cells.iter().map(|(_, it)| it).chain(&reading.holes))
-        {
-            reading
-                .windows(job, Which::Requests)?
-                .into_iter()
-                .for_each(|window| visit(job, window));
+        while let Some(job) = reading.next_job() {
+            reading.windows((job, 0), Which::Requests)?.into_iter().for_each(|it| visit(job, it));
         }
         Ok(())
+    }
+
+    /// Every promise, or `only` those of one name, and all batch work, as far as `seconds` are kept and settled.
+    pub fn account(
+        &self,
+        seconds: Range<u64>,
+        only: Option<&JobKey>,
+        files: &impl Files,
+    ) -> Result<Account, Unreadable> {
+        let end = seconds.end.min(self.settled_until()).max(seconds.start);
+        let start = self.first_kept(&(seconds.start..end)).unwrap_or(end);
+        let names: Names = load(files, self.names)?;
+        let named = names.0.iter().filter(|(_, named)| only.is_none_or(|only| named.name == *only));
+        let mut jobs =
+            Vec::from_iter(named.flat_map(|(job, named)| [(*job, named), (called(*job), named)]));
+        jobs.sort_unstable_by_key(|(job, _)| *job);
+        let mut reading = self.reading(start..end, u64::MAX, files)?;
+        let mut account = Account { seconds: start..end, ..Account::default() };
+        let mut batch = Sum::default();
+        reading.cells(ALL_BATCH)?.values().for_each(|cell| batch.add(None, cell));
+        account.attempts = batch.finish().attempts();
+        for (job, named) in jobs {
+            for window in reading.windows((job, named.from), Which::Requests)? {
+                account.seconds.end = account.seconds.end.max(window.start + window.seconds);
+                account.services.push((job, named.clone(), window));
+            }
+        }
+        Ok(account)
+    }
+
+    /// Where the first cell that touches `seconds` begins.
+    fn first_kept(&self, seconds: &Range<u64>) -> Option<u64> {
+        let touches = |tier: Tier, start: &u64| overlap(&tier.seconds(*start), seconds) > 0;
+        let of_minute = |(&start, minute): (&u64, &Minute)| match minute.is_coarse {
+            true => Some(start).filter(|start| touches(Tier::Minute, start)),
+            false => {
+                let held =
+                    minute.parts().fold(0, |all, part| all | part.seconds) & bits(start, seconds);
+                (held != 0).then(|| start + u64::from(held.trailing_zeros()))
+            }
+        };
+        let mut hours = self.hours.iter().filter(|(start, _)| touches(Tier::Hour, start));
+        hours.find_map(|(start, hour)| match hour.is_coarse {
+            true => Some(*start),
+            false => hour.minutes.iter().find_map(of_minute),
+        })
     }
 
     fn reading<'a, F: Files>(
@@ -138,8 +205,8 @@ impl Manifest {
         for (&start, hour) in self.hours.iter().filter(|(at, _)| touches(Tier::Hour, **at)) {
             let serves = hour.rollup.is_some() && !hour.has_fresh();
             if hour.is_coarse || serves && grid.fits(&Tier::Hour.seconds(start)) {
-                let files =
-                    hour.rollup.iter().chain(hour.minutes.values().flat_map(|it| &it.fresh));
+                let late = hour.minutes.values().flat_map(|it| &it.fresh).map(|it| &it.file);
+                let files = hour.rollup.iter().chain(late);
                 all.extend(files.map(|file| (Some((start, Tier::Hour)), *file)));
                 continue;
             }
@@ -148,10 +215,12 @@ impl Manifest {
             {
                 let serves = minute.rollup.is_some() && minute.fresh.is_empty();
                 if minute.is_coarse || serves && grid.fits(&Tier::Minute.seconds(start)) {
-                    let files = minute.rollup.iter().chain(&minute.fresh);
+                    let files = minute.rollup.iter().chain(minute.fresh.iter().map(|it| &it.file));
                     all.extend(files.map(|file| (Some((start, Tier::Minute)), *file)));
                 } else {
-                    all.extend(minute.rolled.iter().chain(&minute.fresh).map(|file| (None, *file)));
+                    let asked = bits(start, &grid.range);
+                    let parts = minute.parts().filter(|part| part.seconds & asked != 0);
+                    all.extend(parts.map(|part| (None, part.file)));
                 }
             }
         }

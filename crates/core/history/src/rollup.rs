@@ -48,8 +48,8 @@ pub(crate) fn of_minute(files: &impl Files, hour: &Hour, start: u64) -> Result<B
         false => (start, minute.rollup),
     };
     let mut old = Reader::open_all(files, old)?;
-    let mut fresh = Reader::open_all(files, minute.fresh.iter().copied())?;
-    let mut rolled = Reader::open_all(files, minute.rolled.iter().copied())?;
+    let mut fresh = Reader::open_all(files, minute.fresh.iter().map(|it| it.file))?;
+    let mut rolled = Reader::open_all(files, minute.rolled.iter().map(|it| it.file))?;
     let mut block = Builder::default();
     while let Some(job) = Reader::next_job(old.iter().chain(&fresh)) {
         let mut seconds = BTreeMap::new();

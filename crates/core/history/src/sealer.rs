@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use tailbound_feed::{Bundle, Cell, Stored, Tier};
+use tailbound_feed::{Bundle, Cell, Names, Service, Stored, Tier};
 use tailbound_model::{HostName, JobId, Mono};
 
 use crate::{
@@ -16,8 +16,8 @@ use crate::{
     block::{Builder, Row},
     books::Books,
     debts::Charges,
-    file::decode,
-    manifest::{Edit, Progress, Seal},
+    file::load,
+    manifest::{Edit, Part, Progress, Seal},
 };
 
 /// A second is whole once the next has arrived too, which is this long after it began, less a margin.
@@ -50,22 +50,21 @@ impl Open {
         }
     }
 
-    /// A block for each minute.
-    fn seconds(&mut self) -> BTreeMap<u64, Builder> {
+    /// For each minute, its [`Part::seconds`] and a block.
+    fn seconds(&mut self) -> BTreeMap<u64, (u64, Builder)> {
         for (key, [measured, spans_measured]) in mem::take(&mut self.vouched) {
             self.add(key, Cell { measured, spans_measured, ..Cell::default() }.into());
         }
         let place = |&(second, job): &(u64, JobId)| (Tier::Minute.start(second), job, second);
         let mut places = Vec::from_iter(self.cells.keys().map(place));
         places.sort_unstable();
-        let mut blocks = BTreeMap::<u64, Builder>::new();
+        let mut blocks = BTreeMap::<u64, (u64, Builder)>::new();
         for row in places.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
             let (minute, job, _) = row[0];
             let cells = row.iter().filter_map(|it| Some((it.2, self.cells.remove(&(it.2, job))?)));
-            blocks
-                .entry(minute)
-                .or_default()
-                .push(job, &Row { cells: cells.collect(), ..Row::default() });
+            let (seconds, block) = blocks.entry(minute).or_default();
+            row.iter().for_each(|(.., second)| *seconds |= 1 << (second - minute));
+            block.push(job, &Row { cells: cells.collect(), ..Row::default() });
         }
         blocks
     }
@@ -103,6 +102,8 @@ pub struct Sealer {
     /// The number of the last seal that it knows to be committed.
     number: u64,
     books: Books,
+    names: Names,
+    has_new_names: bool,
     progress: Progress,
     forgotten: Range<u64>,
     /// The history's age at some moment.
@@ -119,14 +120,12 @@ impl Sealer {
         manifest: &Manifest,
         files: &impl Files,
     ) -> Result<Self, Unreadable> {
-        let read = |file: File| {
-            let content = files.read(file, 0..file.bytes)?;
-            if file.is(&content) { decode(file, &content) } else { Err(Unreadable::Damaged(file)) }
-        };
         Ok(Self {
             term,
             number: manifest.number(Lane::Seals),
-            books: manifest.books.map(read).transpose()?.unwrap_or_default(),
+            books: load(files, manifest.books)?,
+            names: load(files, manifest.names)?,
+            has_new_names: false,
             progress: manifest.progress.clone(),
             forgotten: manifest.forgotten.clone(),
             aged: (manifest.progress.age, now),
@@ -161,7 +160,27 @@ impl Sealer {
         is_new
     }
 
-    /// Seals what it has counted, unless the last seal is still under way. Call it about once a second.
+    /// Takes the services that have promises, so that their names outlast them. Call it before each seal.
+    pub fn handle_services<'a>(
+        &mut self,
+        now_second: u64,
+        services: impl Iterator<Item = Service<'a>>,
+    ) {
+        for service in services {
+            if self.names.is_news(now_second, service) {
+                self.names.note(now_second, service);
+                self.has_new_names = true;
+            }
+        }
+        if self.has_new_names {
+            // No leap of the clock can make a name older than the history is.
+            let lived = self.progress.first.map_or(0, |first| first + MEMORY + self.progress.age);
+            self.names.sweep(now_second.min(lived));
+        }
+    }
+
+    /// Seals what it has counted, unless the last seal is still under way. Call it about once a second, and as
+    /// soon as it has no room.
     ///
     /// `hosts` has every host with a life that reaches past [`Manifest::settled_until`], even if that life has
     /// ended. The lives are read only for hosts that are late.
@@ -182,9 +201,14 @@ impl Sealer {
             files.push_mut((File::of((Lane::Seals, number, self.term), &content), content)).0
         };
         let mut open = mem::take(&mut self.open);
+        let part = |(minute, (seconds, block)): (u64, (u64, Builder))| {
+            (minute, Part { file: name(block.finish()), seconds })
+        };
         let seal = Seal {
+            seconds: open.seconds().into_iter().map(part).collect(),
             books: name(tailbound_codec::encode(&self.books).into()),
-            seconds: open.seconds().into_iter().map(|(at, it)| (at, name(it.finish()))).collect(),
+            names: mem::take(&mut self.has_new_names)
+                .then(|| name(tailbound_codec::encode(&self.names).into())),
             holes: open.holes().map(|(span, block)| (span, name(block.finish()))),
             progress: self.progress.clone(),
         };

@@ -155,8 +155,8 @@ impl Manifest {
     /// Seconds may take half of the room. No count goes while any detail can, and the present's is not detail.
     fn make_room(&self, aim: u64) -> Option<Step> {
         let minutes = || self.hours.values().flat_map(|hour| hour.minutes.values());
-        let seconds = minutes().flat_map(|it| it.rolled.iter().chain(&it.fresh));
-        let is_most = seconds.map(File::room).sum::<u64>() > aim / 2;
+        let seconds = minutes().flat_map(Minute::parts);
+        let is_most = seconds.map(|it| it.file.room()).sum::<u64>() > aim / 2;
         let detail = (self.seconds_to_drop(0).filter(|_| is_most))
             .or_else(|| self.minutes_to_drop(0))
             .or_else(|| self.seconds_to_drop(0));

@@ -23,7 +23,7 @@ pub use breach::Breaches;
 pub use checkpoint::{Checkpoint, Header};
 pub use hearing::{Hearsay, SILENT_AFTER};
 pub use history::{History, HistoryCounts};
-pub use names::{Named, Service};
+pub use names::{Named, Names, Service};
 pub use reading::{Account, Reading, Shelf, Window};
 pub use refill::{HistoryPiece, Joiner, Snapshot};
 pub use slice::{Slice, Tier};

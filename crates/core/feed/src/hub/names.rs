@@ -26,8 +26,9 @@ pub struct Named {
     seen: u64,
 }
 
+/// Every service that the history has windows of.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Names(pub BTreeMap<JobId, Named>);
+pub struct Names(pub BTreeMap<JobId, Named>);
 
 impl Names {
     /// The job whose requests a cell's number stands for, as its hosts or its callers saw them.
@@ -43,6 +44,7 @@ impl Names {
         })
     }
 
+    /// The service runs in this second.
     pub fn note(&mut self, now_second: u64, (job, name, promise): Service) {
         let known = self.0.get(&job);
         let from =

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::Quantile;
 use tailbound_sketch::{SeriesSum, Tally, Which};
 
-use crate::Cell;
+use crate::{Attempts, Cell};
 
 /// Bad seconds with fewer good ones than this between them belong to one spell.
 const SPELL_GAP_SECONDS: u64 = 30;
@@ -150,6 +150,11 @@ impl Stored {
     /// The task-seconds that should have reported.
     pub fn expected(&self) -> u64 {
         self.cell.tasks.saturating_add(self.presumed.saturating_sub(self.excused))
+    }
+
+    /// The batch attempts that ended in it.
+    pub fn attempts(&self) -> Attempts {
+        self.cell.attempts
     }
 
     /// Whether it tells only that the job had no replica to measure.

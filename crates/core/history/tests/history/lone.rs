@@ -2,15 +2,15 @@
 
 use std::{ops::Range, time::Duration};
 
-use tailbound_feed::{Bundle, Cell, Window, WindowQuery};
+use tailbound_feed::{ALL_BATCH, Attempts, Bundle, Cell, Window, WindowQuery};
 use tailbound_history::{
     Change, Chore, Draft, Life, Manifest, Outbox, Outcome, Sealer, Stale, Unreadable,
 };
-use tailbound_model::{HostName, Incarnation, JobId, Mono};
+use tailbound_model::{HostName, Incarnation, JobId, JobKey, Mono, Promise};
 
 use crate::{
     disk::Disk,
-    host::{delta, requests},
+    host::{TARGET, delta, requests},
     server::name,
 };
 
@@ -40,7 +40,8 @@ struct Lone {
     sealer: Sealer,
     hosts: [Host; 2],
     resent: Vec<Bundle>,
-    written: u64,
+    /// The job's name, while the ledger has it.
+    service: Option<JobKey>,
 }
 
 impl Lone {
@@ -64,14 +65,13 @@ impl Lone {
             sealer,
             hosts,
             resent: Vec::new(),
-            written: 0,
+            service: "web".parse().ok(),
         }
     }
 
     fn store(&mut self, draft: &mut Draft) -> Change {
         self.disk.0.extend(draft.files().iter().cloned());
         let files = Vec::from_iter(draft.files().iter().map(|it| it.0));
-        self.written += files.iter().map(|it| it.bytes).sum::<u64>();
         draft.handle_stored(&name(0), &files);
         draft.proposal(&[name(0)]).unwrap().clone()
     }
@@ -82,6 +82,9 @@ impl Lone {
     }
 
     fn draft_seal(&mut self) -> Draft {
+        let promise = Promise { targets: vec![TARGET], rate: 200 };
+        self.sealer
+            .handle_services(self.second, self.service.iter().map(|name| (JOB, name, &promise)));
         let life = Life { job: JOB, seconds: EPOCH..u64::MAX };
         let lives = self.hosts.iter().map(|host| (&host.name, vec![life.clone(); host.granted]));
         self.sealer.seal((self.now, self.second), lives).unwrap()
@@ -115,6 +118,10 @@ impl Lone {
                 let series = requests(REQUESTS * tasks, host.millis);
                 let cell = Cell { series, tasks, measured: 1000 * tasks, ..Cell::default() };
                 bundle.cells.insert((self.second - 1, JOB), cell);
+                let attempts = Attempts::one(true, Duration::from_secs(1));
+                bundle
+                    .cells
+                    .insert((self.second - 1, ALL_BATCH), Cell { attempts, ..Cell::default() });
                 let bundle = host.outbox.push(self.now, bundle);
                 self.resent.extend((!host.is_cut_off).then_some(bundle));
             }
@@ -207,11 +214,38 @@ fn seconds_become_minutes_and_hours_by_the_time_that_has_passed_and_keep_their_c
         lone.manifest
             .totals(0..u64::MAX, &lone.disk, |job, all| totals.push((job, all.sketch.count())))
             .unwrap();
-        assert_eq!(totals, [(JOB, 180 * 2 * REQUESTS)]);
+        assert_eq!(totals, [(ALL_BATCH, 0), (JOB, 180 * 2 * REQUESTS)]);
     }
     lone.idle(2 * DAY);
     assert!(lone.windows(EPOCH..EPOCH + 3600, 1).iter().all(|it| it.coverage == 0.0));
     assert!(lone.manifest.room() <= 8 * 4096, "{}", lone.manifest.room());
+}
+
+#[test]
+fn an_account_has_a_stopped_service_by_its_name_and_none_of_another_job_with_its_number() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.second += 7;
+    lone.run(100);
+    lone.service = None;
+    lone.reopen();
+    lone.run(3);
+    let read = |lone: &Lone, only: &str| {
+        let only = only.parse().ok();
+        let all = lone.manifest.account(0..u64::MAX, only.as_ref(), &lone.disk).unwrap();
+        let services =
+            all.services.iter().map(|(_, it, all)| (it.name.to_string(), all.sketch.count()));
+        (all.seconds.clone(), all.attempts.finished, Vec::from_iter(services))
+    };
+    for only in ["", "web"] {
+        assert_eq!(
+            read(&lone, only),
+            (EPOCH + 7..EPOCH + 107, 200, vec![("web".into(), 200 * REQUESTS)])
+        );
+    }
+    assert_eq!(read(&lone, "other").2, []);
+    lone.service = "other".parse().ok();
+    lone.run(14);
+    assert_eq!(read(&lone, "").2, [("other".into(), 20 * REQUESTS)]);
 }
 
 #[test]
