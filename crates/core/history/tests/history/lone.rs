@@ -186,14 +186,20 @@ fn a_host_that_is_an_hour_late_catches_up_at_ten_times_and_its_bad_seconds_count
         lone.hosts[1].millis = millis;
         lone.run_sealing(1200, 20);
     }
+    // Long enough for the hour to be rolled up without it.
+    lone.run_sealing(300, 20);
     assert_eq!(lone.kinds(EPOCH + 60..EPOCH + 3600, 60), [(60, 60 * REQUESTS, 0.5)]);
     lone.hosts[1].is_cut_off = false;
-    lone.run(360);
-    assert_eq!(lone.kinds(EPOCH + 60..lone.second - 5, 1), [WHOLE]);
-    for step in [60, 3600] {
+    let bad_seconds = |lone: &Lone, step| {
         let windows = lone.windows(EPOCH..EPOCH + 3600, step);
-        assert_eq!(windows.iter().map(|it| it.verdicts.bad_seconds()).sum::<u64>(), 1200);
+        windows.iter().map(|it| it.verdicts.bad_seconds()).sum::<u64>()
+    };
+    for _ in 0..13 {
+        lone.run(30);
+        assert_eq!([60, 3600].map(|step| bad_seconds(&lone, step)), [bad_seconds(&lone, 1); 2]);
     }
+    assert_eq!(lone.kinds(EPOCH + 600..lone.second - 5, 1), [WHOLE]);
+    assert_eq!(bad_seconds(&lone, 3600), 1200);
 }
 
 #[test]
