@@ -4,4 +4,6 @@
 
 **How it shows.** All servers' clocks stepped back, and one host's second report of a date made up for another's missing one. [The runs](../promise-checker-runs.md#five-servers) have the trace.
 
-**State.** Open. No fix was tried, and it has no expected failure. It was not run again for this entry.
+**Fix.** A host vouches for no date twice. See [When the servers' clocks step](../repeated-seconds.md).
+
+**Test.** `times::one_hosts_report_of_a_repeated_second_does_not_make_up_for_anothers_hole`. The checker's seed was not run again.

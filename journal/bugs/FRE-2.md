@@ -7,5 +7,6 @@ So `budgets` said that 20 tasks had lived past their release. No host was booked
 
 **Cause,** by our reading. A server learns its peers' clocks through the relays, and asks them directly only while no relay is attached (`follow_clocks`). The successor still had their old clocks, which outvoted its own. It was right a second after the relays healed.
 
-**State.** Open, with no expected failure. Asking the peers whenever their beacons are late should mend it. That was not tried, since fleet time also dates requests, tokens and schedules.
-The checker corrects events' times only until a second after a step has ended, so `budgets` can fail in this way again.
+**Fix.** A server asks its peers whenever their beacons are late. See [When the servers' clocks step](../repeated-seconds.md).
+
+**Test.** `times::a_server_behind_slow_relays_asks_its_peers_and_no_late_beacon_undoes_their_answer`. The checker's seed was not run again.

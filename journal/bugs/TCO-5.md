@@ -20,6 +20,6 @@ Until most of them agree, it takes the earliest that is not behind the log's las
 
 **What failed.** The log's last time alone was not enough. An idle log moves once a second, so a token that had just expired still worked.
 
-**Left.** A lone server believes its own clock.
+**A lone server** now checks its clock against its relays'. See [When the servers' clocks step](../repeated-seconds.md), which says what is left.
 
 **Still open.** The [known issues](../../docs/known-issues.md) list what is left.
