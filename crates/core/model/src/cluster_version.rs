@@ -34,6 +34,19 @@ pub const ADDED: &[Added] = &[
     (2, "Host", "written_off"),
     (2, "Declaration", "unroutable"),
     (2, "Release", "ran_badly"),
+    (3, "Report", "seals"),
+    (3, "Holdings", "mount_point"),
+    (3, "HostReport", "mount_point"),
+    (3, "ReadOrder", "evidence"),
+    (3, "Volume", "evidence"),
+    (3, "VolumeOrder", "Accept"),
+    (3, "Release", "watch"),
+    (3, "Progress", "scores"),
+    (3, "RolloutChange", "Score"),
+    (3, "RolloutChange", "Condemn"),
+    (3, "Ties", "silent_proxies"),
+    (3, "EventKind", "ProxySilent"),
+    (3, "EventKind", "ProxyCleared"),
 ];
 
 /// The version of this program.

@@ -150,6 +150,7 @@ impl Host {
             tasks: (first..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),
             roll_call: self.roll_call,
             freeze_batch: false,
+            volume_disk: None,
         });
         self.wait(0)
     }
@@ -526,8 +527,14 @@ fn restored_servers_hear_again_of_an_end_that_only_the_old_ones_confirmed() {
 
 fn with_volume(held: bool) -> TaskAssignment {
     let id = "job.0.7".parse().unwrap();
-    let volume =
-        Some(VolumeUse { id, must_exist: true, moved_from: Vec::new(), held, source: None });
+    let volume = Some(VolumeUse {
+        id,
+        must_exist: true,
+        moved_from: Vec::new(),
+        held,
+        source: None,
+        evidence: Default::default(),
+    });
     TaskAssignment { volume, ..task(Class::Reserved, false) }
 }
 
@@ -650,7 +657,7 @@ fn only_a_programs_own_failures_after_a_spell_of_work_count_as_crashes() {
         (12, Exit::Code(1), Some(&1)),
         (12, Exit::Signal(9), Some(&1)),
         (12, Exit::Signal(11), Some(&2)),
-        (70, Exit::Code(1), Some(&1)),
+        (70, Exit::Code(1), Some(&3)),
         (12, Exit::Code(0), None),
         (12, Exit::Code(124), None),
     ];

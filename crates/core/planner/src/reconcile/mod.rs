@@ -24,6 +24,7 @@ mod separate;
 mod shortage;
 mod sizing;
 mod slow_host;
+mod trial;
 mod turns;
 mod unverified;
 mod verdict;
@@ -117,11 +118,12 @@ impl Planner {
         } else {
             let habits = self.habits.observe(&survey, job);
             let old_listened = habits.is_some_and(|it| it.listened && !it.had_standby);
-            let old_excuse = self.habits.excuse(job);
-            let roster = Roster { old_listened, old_excuse, ..Roster::new(&survey, job) };
+            let roster = Roster { old_listened, ..Roster::new(&survey, job) };
             self.tend(&survey, &mut transaction, &roster);
+            trial::record(&survey, &mut transaction, &roster);
             canary::record_evidence(&survey, &mut transaction, job);
             roster.record_bouts(&survey, &mut transaction);
+            depend::note_proxies(&survey, &mut transaction, job);
             habits::record(&mut transaction, job, habits);
             pace_of(&survey, &roster)
         };
@@ -223,6 +225,7 @@ fn pace_of(survey: &Survey, roster: &Roster) -> Pace {
         || roster.filled().any(is_ailing)
         || !roster.is_settled()
         || !roster.is_staffed()
+        || survey.has_late_proxy(job)
     {
         Pace::Active
     } else if job.blocked.is_some() || is_unproven && survey.since(job.declared) < LEARNING {
