@@ -34,8 +34,8 @@ use tailbound_wire::{
 
 pub use crate::copies::{CopyCheck, check_copy};
 use files::Files;
-pub use health::{Answer, Purpose, Reply};
-pub use limits::Reached;
+pub use health::{Answer, Purpose, Reply, port_check};
+pub use limits::{Lack, Reached};
 pub use load_search::{LoadSearch, Step, StepOutcome};
 pub use removals::{RemovalStep, Removals};
 pub use seals::{Doubt, Sight, Sights, find_doubt};
