@@ -54,6 +54,7 @@ pub struct Point {
     /// When it was measured, in milliseconds on the cluster's steady clock. 0 for a load test.
     pub at: u64,
     /// The requests a second that all the replicas together served in time meanwhile. 0 if only one is known to have.
+    #[serde(default)]
     pub total: f32,
 }
 

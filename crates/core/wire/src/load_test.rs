@@ -13,6 +13,7 @@ pub struct TestOrder {
     /// The replica's part of the promised rate.
     pub rate: f32,
     /// Set if its requests may queue where live ones do.
+    #[serde(default)]
     pub shared: Option<SharedLimit>,
 }
 
