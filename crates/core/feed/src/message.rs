@@ -120,6 +120,8 @@ pub enum Up {
     Probe(Probe),
     /// What a relay adds to its last [`Up::Wants`].
     MoreWants(tailbound_directory::Wants),
+    /// The latest [`Down::Mark`] that a top relay has.
+    Mark(Option<tailbound_gate::Mark>),
 }
 
 impl Up {
@@ -129,7 +131,7 @@ impl Up {
             Up::Host(..) | Up::Beacons(_) | Up::Alive(_) | Up::Register(_) | Up::Summary(_) => {
                 Channel::Urgent
             }
-            Up::Wants(_) | Up::MoreWants(_) | Up::Calls(..) => Channel::Urgent,
+            Up::Wants(_) | Up::MoreWants(_) | Up::Calls(..) | Up::Mark(_) => Channel::Urgent,
             Up::Bundle(_) | Up::Resent(..) | Up::Answer { .. } => Channel::Bulk,
             Up::Probe(probe) => probe.channel,
         }
@@ -141,7 +143,7 @@ impl Up {
             Up::Bundle(bundle) | Up::Resent(_, bundle) => bundle.cells.len(),
             Up::Wants(wants) | Up::MoreWants(wants) => wants.len() / 8,
             Up::Calls(_, calls) => calls.len() / 16,
-            Up::Probe(_) => 0,
+            Up::Probe(_) | Up::Mark(_) => 0,
             Up::Answer { answer, .. } => answer.len() / 400,
             Up::Host(_, _, FromHost::Report(report, _)) => {
                 report.tasks.len() / 16 + report.notices.len() / 2
@@ -155,7 +157,7 @@ impl Up {
     pub fn addressee(&self) -> Option<Incarnation> {
         match self {
             Up::Resent(replica, _) | Up::Answer { replica, .. } => Some(*replica),
-            Up::Wants(_) | Up::MoreWants(_) | Up::Calls(..) => None,
+            Up::Wants(_) | Up::MoreWants(_) | Up::Calls(..) | Up::Mark(_) => None,
             Up::Host(..)
             | Up::Bundle(_)
             | Up::Probe(_)
@@ -186,7 +188,7 @@ impl Up {
                 matches!(&bundle.contributors[..], [only] if only.host == *name)
             }
             Up::Answer { host, .. } => host == name,
-            Up::Probe(_) | Up::MoreWants(_) => false,
+            Up::Probe(_) | Up::MoreWants(_) | Up::Mark(_) => false,
             Up::Wants(_) => true,
             Up::Calls(_, calls) => calls.is_only_from(name.into()),
             Up::Beacons(_) | Up::Alive(_) | Up::Register(_) | Up::Summary(_) => false,
@@ -253,6 +255,8 @@ pub enum Down {
     Load(Load),
     /// An [`Up::Probe`], sent back.
     Probe(Probe),
+    /// The end of the log, for a top relay to remember.
+    Mark(tailbound_gate::Mark),
 }
 
 /// What replicas tell a host.

@@ -9,14 +9,19 @@
 //!
 //! Either yields a [`Pass`]: a ballot that the replica must persist, and a floor below which it
 //! supports no candidate, itself included. The gate is safe while the replicas that have lost data
-//! and not yet caught up are a minority.
+//! and not yet caught up are a minority. Beyond that, an [`Inquiry`] asks the relays and hosts.
+
+mod inquiry;
+mod timeline;
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
 
+pub use inquiry::{Doubts, Inquiry, Standing};
 use serde::{Deserialize, Serialize};
+pub use timeline::{Mark, Timeline};
 
 /// A replica's number in Raft.
 pub type ServerId = u64;

@@ -94,6 +94,8 @@ pub struct Ledger {
     /// The last task of a release that still placed secrets on hosts without root.
     #[serde(default)]
     pub(crate) last_task_of_format_3: u64,
+    #[serde(default)]
+    pub(crate) timeline: tailbound_gate::Timeline,
 }
 
 /// Tasks by state. The last two count from the cluster's start.
@@ -113,6 +115,16 @@ impl Ledger {
         self.version
     }
 
+    /// Who wrote the entries of this epoch.
+    pub fn timeline(&self) -> &tailbound_gate::Timeline {
+        &self.timeline
+    }
+
+    /// Whether `writer`'s next entry must begin with [`crate::ClusterChange::Write`].
+    pub fn is_new_writer(&self, writer: u64) -> bool {
+        self.cluster_version() >= 3 && self.timeline.writer() != Some(writer)
+    }
+
     /// The time of the last entry applied.
     pub fn stamp(&self) -> Stamp {
         self.stamp
@@ -122,6 +134,7 @@ impl Ledger {
     pub fn begin_epoch(&mut self, epoch: u64) {
         self.open_gap();
         self.version.epoch = epoch;
+        self.timeline = Default::default();
         // The old cluster may have handed out ids after the backup, and hosts may still hold them.
         let first = epoch.saturating_mul(IDS_PER_EPOCH_MILLISECOND);
         self.last_job = self.last_job.max(first);

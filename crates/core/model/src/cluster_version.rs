@@ -34,6 +34,8 @@ pub const ADDED: &[Added] = &[
     (2, "Host", "written_off"),
     (2, "Declaration", "unroutable"),
     (2, "Release", "ran_badly"),
+    (3, "ClusterChange", "Write"),
+    (3, "Ledger", "timeline"),
 ];
 
 /// The version of this program.

@@ -9,6 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::{
     errors::RaftError,
     impls::{ProgressResponder, leader_id_adv::LeaderId},
@@ -225,6 +226,24 @@ impl<S: StateMachine> Consensus<S> {
             self.members().into_iter().filter(|it| it.member.name != self.0.replica.me.name);
         let versions = futures::future::join_all(others.map(ask)).await;
         versions.into_iter().chain([Some(tailbound_model::cluster_version::LATEST)]).min()?
+    }
+
+    /// Tells the other members whether this one's history is known to be the cluster's.
+    pub fn set_trusted(&self, is_trusted: bool) {
+        self.0.replica.is_trusted.store(is_trusted, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// Whether this replica is past its gate, and another member says so. A leader of release 0.5 serves unasked.
+    pub async fn has_trusted_peer(&self) -> bool {
+        let replica = &self.0.replica;
+        let ask = |seat: Seat| async move {
+            let answer = peers::call(replica, &seat.member.peer_address, &Request::RollCall).await;
+            matches!(answer, Ok(Response::Present(it))
+                if it.cluster == replica.cluster() && (it.is_trusted || it.version < 3 && it.leads))
+        };
+        let others = self.members().into_iter().filter(|it| it.member.name != replica.me.name);
+        let answers = FuturesUnordered::from_iter(others.map(ask));
+        replica.running().is_ok() && answers.any(std::future::ready).await
     }
 
     /// Removes a server from the cluster. It works on any replica.

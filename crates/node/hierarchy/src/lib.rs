@@ -14,6 +14,7 @@ mod revoked;
 mod seal;
 mod simulated;
 mod uplink;
+mod witnesses;
 
 use std::process::ExitCode;
 
@@ -32,6 +33,7 @@ pub use tailbound_feed::{
     RouteReport, Spell, Spill, TaskUse, Unsent, Window, WindowQuery, Worst, called, callee_of,
 };
 pub use uplink::{Asked, Uplink, UplinkStats};
+pub use witnesses::Witnesses;
 
 /// The subcommands that this crate adds to the program.
 #[derive(Debug, clap::Subcommand)]

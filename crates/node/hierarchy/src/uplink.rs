@@ -464,7 +464,7 @@ impl Session for Arc<Shared> {
                 let wrap = |message| Up::Host(self.host.clone(), self.incarnation, message);
                 let mut due = Vec::from_iter(challenge.map(wrap));
                 if std::mem::take(&mut state.owes_key) && !self.host.is_gateway() {
-                    due.push(wrap(FromHost::Key(self.opener.signed_key.clone())));
+                    due.push(wrap(FromHost::Key(self.opener.signed_key())));
                 }
                 due.extend(state.feed.poll(now));
                 // After the feed's word on what it holds, which is only heeded once a transfer has ended.

@@ -6,10 +6,13 @@
 
 use std::num::NonZeroU32;
 
+use tailbound_consensus::ProposeError;
 use tailbound_ledger::{AccessChange, Change, Command, Entry, Ledger};
+use tokio::time::timeout;
 
 use crate::{
     http::{ApiError, ApiResult},
+    lanes::OUTCOME_TIMEOUT,
     replica::Replica,
 };
 
@@ -38,15 +41,32 @@ impl Replica {
         })
     }
 
-    /// Fails while the cluster is forming.
-    pub fn check_formed(&self, ledger: &Ledger) -> ApiResult<()> {
-        self.forming(ledger).map_or(Ok(()), |cause| Err(ApiError::no_quorum(cause)))
+    /// Why this server does not serve `ledger`, though it has a quorum.
+    pub fn hold(&self, ledger: &Ledger) -> Option<String> {
+        self.forming(ledger).or_else(|| self.doubt(ledger))
     }
 
-    /// Commits a server's enrolment, or a restore's news, while no lane runs. It leaves the ledger's time as it is.
-    pub async fn commit_while_forming(&self, change: AccessChange) -> ApiResult<()> {
+    /// Fails while there is such a reason.
+    pub fn check_serving(&self, ledger: &Ledger) -> ApiResult<()> {
+        self.hold(ledger).map_or(Ok(()), |cause| Err(ApiError::no_quorum(cause)))
+    }
+
+    /// The same for enrolling or revoking a relay, which may be what ends the wait for the witnesses.
+    pub fn check_serving_relays(&self, ledger: &Ledger) -> ApiResult<()> {
+        let may_pass = self.is_unproved() && self.forming(ledger).is_none();
+        if may_pass { Ok(()) } else { self.check_serving(ledger) }
+    }
+
+    /// Commits what may end a hold, while no lane runs.
+    pub async fn commit_while_held(&self, change: AccessChange) -> ApiResult<u64> {
         let command = Command { key: None, by: None, changes: vec![Change::Access(change)] };
-        let entry = Entry { stamp: self.applied().stamp(), commands: vec![command] };
-        Ok(self.consensus.propose(&entry).await.map(drop)?)
+        let ledger = self.applied();
+        let mut entry = Entry { stamp: ledger.stamp(), commands: vec![command] };
+        if self.forming(&ledger).is_none() {
+            // The first entry of a term tells the ledger how long it had no leader.
+            entry.stamp.wall = self.time();
+        }
+        let committed = timeout(OUTCOME_TIMEOUT, self.propose_in(self.raft_term().unwrap_or(0), entry));
+        Ok(committed.await.unwrap_or(Err(ProposeError::Unknown))?.index)
     }
 }

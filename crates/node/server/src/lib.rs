@@ -37,6 +37,7 @@ mod seeds;
 mod startup;
 mod threads;
 mod views;
+mod witnesses;
 
 use std::{
     env,

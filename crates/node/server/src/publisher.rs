@@ -12,6 +12,7 @@ pub async fn run(replica: Arc<Replica>) {
     let (mut applied, mut leader) = (replica.consensus.applied(), replica.consensus.leader());
     let (mut members, mut term, mut unpublished) = (Vec::new(), None, 0);
     let (mut access, mut published) = (Access::default(), Ledger::default());
+    let mut standing = replica.standing.subscribe();
     loop {
         let seats = replica.consensus.members();
         if seats != members {
@@ -27,7 +28,10 @@ pub async fn run(replica: Arc<Replica>) {
             (term, unpublished) = (replica.leading_term(), 0);
             replica.hub.set_leading(term.is_some());
         }
-        let ledger = replica.applied();
+        let ledger = replica.show_witnesses_the_ledger();
+        let given = if term.is_some() { ledger.timeline() } else { &Default::default() };
+        let is_alone = members.iter().filter(|seat| seat.voter).count() == 1;
+        replica.hub.witnesses().give(ledger.version().epoch, given, is_alone);
         replica.identity.revoke(ledger.access().revoked_since(&access));
         access = ledger.access().clone();
         for host in ledger.assignments_changed_from(unpublished) {
@@ -47,6 +51,7 @@ pub async fn run(replica: Arc<Replica>) {
         let changed = tokio::select! {
             changed = applied.changed() => changed,
             changed = leader.changed() => changed,
+            changed = standing.changed() => changed,
         };
         if changed.is_err() {
             return;

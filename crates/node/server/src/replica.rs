@@ -7,6 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tailbound_consensus::{Consensus, Member, StateMachine};
+use tailbound_gate::Standing;
 use tailbound_hierarchy::Hub;
 use tailbound_ledger::{Entry, Ledger, Outcome};
 use tailbound_migration::Stored;
@@ -76,6 +77,9 @@ pub struct Replica {
     pub capacity: Capacity,
     /// The last term in which this replica, as leader, caught up with all earlier terms.
     pub established_term: AtomicU64,
+    /// Tells this process's entries from those of another start of the same disk.
+    pub writer: u64,
+    pub standing: tokio::sync::watch::Sender<Standing>,
 }
 
 impl Replica {
@@ -95,10 +99,11 @@ impl Replica {
         Ok(self.consensus.read().await.map_err(ApiError::no_quorum)?.state.0.ledger().clone())
     }
 
-    /// The term in which this replica believes that it leads. While the cluster is forming it has none, so
-    /// it plans and publishes nothing.
+    /// The term in which this replica believes that it leads. While the cluster is forming, or its
+    /// history is in doubt, it has none, so it plans and publishes nothing.
     pub fn leading_term(&self) -> Option<u64> {
-        self.raft_term().filter(|_| self.forming(&self.applied()).is_none())
+        let is_trusted = *self.standing.borrow() == Standing::Trusted;
+        self.raft_term().filter(|_| is_trusted && self.forming(&self.applied()).is_none())
     }
 
     /// The term in which this replica believes that it leads the log.

@@ -237,8 +237,8 @@ fn can_commit(replica: &Replica) -> bool {
 
 /// Commits a change that no token has asked for.
 pub async fn submit(replica: &Replica, change: AccessChange, deadline: Instant) -> ApiResult<()> {
-    if replica.forming(&replica.applied()).is_some() {
-        return replica.commit_while_forming(change).await;
+    if replica.forming(&replica.applied()).is_some() || replica.is_unproved() {
+        return replica.commit_while_held(change).await.map(drop);
     }
     replica.submit(Request::Access(change), None, None, None, deadline).await.map(drop)
 }

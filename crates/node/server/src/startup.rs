@@ -106,6 +106,8 @@ pub async fn run(options: Options, feed: &Handle, fleet: &Handle) -> Result<Endi
         host_usage: Default::default(),
         metrics: Default::default(),
         established_term: Default::default(),
+        writer: rand::random(),
+        standing: Default::default(),
         capacity: Capacity::new(http::listen::max_connections()),
     });
     serve_to_the_end(&replica, &ports, serve(&replica, &ports, fleet, events, submissions)).await
@@ -156,6 +158,7 @@ async fn serve(
     parts.spawn_on(publisher::run(replica.clone()), fleet);
     parts.spawn_on(crate::callees::publish(replica.clone()), fleet);
     parts.spawn_on(expected::follow(replica.clone()), fleet);
+    parts.spawn(crate::witnesses::inquire(replica.clone()));
     parts.spawn(revocations::record(replica.clone()));
     parts.spawn(revocations::bring_back(replica.clone()));
     parts.spawn(replica.identity.keep_registers(&replica.folder.dir));

@@ -73,6 +73,7 @@ pub(crate) struct Credentials {
     /// The version of the latest register on its disk.
     pub stored_register: watch::Sender<tailbound_model::Version>,
     pub summaries: watch::Sender<crate::summary::Summaries>,
+    pub witnessed: watch::Sender<Option<tailbound_gate::Mark>>,
 }
 
 pub(crate) struct Issued {
@@ -103,7 +104,7 @@ impl Identity {
         let issued = Issued::new(&key, certificate_pem)?;
         let peer = issued.facts.peer.clone();
         let (current, revocations) = (ArcSwap::from_pointee(issued), watch::Sender::default());
-        let (registers, stored_register, summaries) = Default::default();
+        let (registers, stored_register, summaries, witnessed) = Default::default();
         Ok(Self(Arc::new(Credentials {
             peer,
             trust,
@@ -113,6 +114,7 @@ impl Identity {
             registers,
             stored_register,
             summaries,
+            witnessed,
         })))
     }
 

@@ -30,6 +30,7 @@ mod summary;
 pub mod testing;
 mod trust;
 pub mod vital;
+mod witness;
 
 pub use authority::Authority;
 pub use connection::{

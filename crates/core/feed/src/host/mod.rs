@@ -332,6 +332,7 @@ impl HostFeed {
             | Down::Probe(_)
             | Down::Revoked(_)
             | Down::Register(_)
+            | Down::Mark(_)
             | Down::Listing(_) => {}
         }
         None

@@ -155,7 +155,7 @@ impl Router {
                 self.above.handle_load(load);
                 None
             }
-            Down::Probe(_) => None,
+            Down::Probe(_) | Down::Mark(_) => None,
             Down::Pulse(beacons) => {
                 self.above.handle_pulse();
                 for beacon in beacons {

@@ -50,7 +50,9 @@ impl Ledger {
             as_drafted &= !matches!(outcome, Outcome::Conflict(_));
             outcome
         });
-        outcomes.collect()
+        let outcomes = outcomes.collect();
+        self.timeline.extend(index);
+        outcomes
     }
 
     pub(crate) fn advance(&mut self, index: u64, stamp: Stamp) {

@@ -75,6 +75,8 @@ pub enum Change {
 pub enum ClusterChange {
     /// Commits a cluster version that every server has.
     Raise(u32),
+    /// This entry and the next come from the server process that drew this number.
+    Write(u64),
 }
 
 /// The job and the tasks that a change names by id.
@@ -109,6 +111,10 @@ impl Ledger {
             Change::Volume(change) => Ok(change.apply(self)?),
             Change::Cluster(ClusterChange::Raise(version)) => {
                 self.raise_version(*version);
+                Ok(())
+            }
+            Change::Cluster(ClusterChange::Write(writer)) => {
+                self.timeline.begin(*writer, self.version.index);
                 Ok(())
             }
             Change::Team(change) => Ok(self.change_team(change)?),

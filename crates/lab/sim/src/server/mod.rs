@@ -148,7 +148,7 @@ impl Server {
                     io.send(Node::Server(self.index), Node::Relay(relay), Packet::Down(receipt));
                 }
             }
-            Up::Register(_) | Up::Summary(_) | Up::Alive(_) | Up::Probe(_) => {}
+            Up::Register(_) | Up::Summary(_) | Up::Alive(_) | Up::Probe(_) | Up::Mark(_) => {}
             Up::Beacons(beacons) => {
                 let echo = beacons.iter().find(|it| it.replica == self.id).map(|it| it.sent);
                 self.view.tracker.hearing.handle_relay(now, LinkId(relay as u64), echo);

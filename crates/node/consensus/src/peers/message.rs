@@ -79,6 +79,8 @@ pub(crate) struct Present {
     pub could_lead: bool,
     /// The latest cluster version that its program has.
     pub version: u32,
+    /// Whether its relays and hosts have borne its history out.
+    pub is_trusted: bool,
 }
 
 /// [`AppendResult`], which has no serde of its own.

@@ -130,6 +130,7 @@ async fn present(replica: &Replica) -> Response {
             leads: session.raft.get().is_some_and(Raft::is_leader),
             could_lead: session.check_room().is_ok() && session.gate.lock().is_caught_up(),
             version: tailbound_model::cluster_version::LATEST,
+            is_trusted: replica.is_trusted.load(std::sync::atomic::Ordering::Relaxed),
         })))
     };
     reply.await.unwrap_or_else(Response::Held)

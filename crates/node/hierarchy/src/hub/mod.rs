@@ -193,6 +193,11 @@ impl Hub {
         (Self { shared, _task: Arc::new(task) }, events)
     }
 
+    /// What relays and hosts have seen of the log.
+    pub fn witnesses(&self) -> &crate::Witnesses {
+        &self.shared.sealer.witnesses
+    }
+
     /// After becoming the leader, [`Hub::publish`] every host's assignment.
     pub fn set_leading(&self, leading: bool) {
         self.shared.at_tracker(|tracker| tracker.set_leading(clock::now(), leading));

@@ -86,10 +86,12 @@ impl Shared {
         };
         let queue =
             |sender: &mut Sender, down| self.pack(down)?.map_or(Ok(()), |down| sender.queue(&down));
+        let witness = self.sealer.witnesses.relay(peer);
         tokio::select! {
             biased;
             broken = outlet.drain(&mut sender, SHARED_LINGER, queue) => broken,
-            broken = self.receive(id, &mut receiver, &outlet) => broken,
+            broken = self.receive(id, &mut receiver, &outlet, &witness) => broken,
+            broken = witness.tell(&outlet) => broken,
             broken = revocations => broken,
         }
     }
@@ -123,6 +125,7 @@ impl Shared {
         id: LinkId,
         receiver: &mut Receiver,
         back: &Outlet<Down>,
+        witness: &crate::witnesses::RelayWitness<'_>,
     ) -> Broken {
         let mut next = None;
         loop {
@@ -148,6 +151,7 @@ impl Shared {
                 Up::Summary(signed) => {
                     self.identity.learn_summary(signed).map_err(std::io::Error::other)?
                 }
+                Up::Mark(mark) => witness.handle_mark(mark),
                 Up::Register(signed) => crate::revoked::learn(&self.identity, signed)?,
                 Up::Calls(second, calls) => {
                     // The clocks may be most of a second apart.

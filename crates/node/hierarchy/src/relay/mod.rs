@@ -1,4 +1,4 @@
-//! The relay daemon. It keeps only its certificate and what was revoked, so any relay can replace any other.
+//! The relay daemon. It keeps only its certificate, what was revoked and how far the log went, so any relay can replace any other.
 //!
 //! Tasks: one for each link from below, one for each parent (`upstream`), and a timer each for
 //! pulses, merged bundles and probes (`overload`).
@@ -318,6 +318,8 @@ impl Relay {
             Up::Calls(second, calls) => self.merger.lock().push_calls(second, &calls),
             Up::Summary(signed) => drop(self.identity.learn_summary(signed)),
             Up::Register(signed) => drop(crate::revoked::learn(&self.identity, signed)),
+            // It would pass for this relay's own.
+            Up::Mark(_) => {}
             other => self.send_up(other),
         }
     }

@@ -174,7 +174,8 @@ impl Session for (Arc<Relay>, Arc<Upstream>) {
             Down::Members(members) => upstream.heard.lock().members.clone_from(members),
             Down::Host(..) | Down::Load(_) => upstream.heard.lock().at = clock::now(),
             Down::Probe(probe) => upstream.handle_echo(probe),
-            Down::Revoked(_) | Down::Register(_) | Down::Listing(_) => {}
+            Down::Mark(mark) if upstream.role == Role::Server => relay.identity.witness(*mark),
+            Down::Revoked(_) | Down::Register(_) | Down::Listing(_) | Down::Mark(_) => {}
         }
         relay.handle_down(down);
     }
@@ -208,10 +209,16 @@ impl Session for (Arc<Relay>, Arc<Upstream>) {
         };
         let register = |signed| upstream.urgent.push(Envelope::new(&Up::Register(signed)), 1);
         let summary = |signed| upstream.urgent.push(Envelope::new(&Up::Summary(signed)), 1);
+        let mark = |up| upstream.urgent.push(Envelope::new(&up), 1);
+        let (first_mark, marks) = crate::witnesses::pass_marks(&relay.identity, mark);
+        if upstream.role == Role::Server {
+            urgent.send(&first_mark).await?;
+        }
         tokio::select! {
             biased;
             broken = upstream.urgent.drain(urgent, SHARED_LINGER, queue) => broken,
             broken = bulk => broken,
+            broken = marks => broken,
             broken = crate::revoked::pass_registers(&relay.identity, register) => broken,
             broken = crate::revoked::pass_summaries(&relay.identity, summary) => broken,
         }

@@ -93,6 +93,11 @@ impl PrivateKey {
 
     /// Undoes [`SharedKey::encrypt`], and decodes the result.
     pub fn decrypt<T: DeserializeOwned>(&self, context: &impl Serialize, body: &[u8]) -> Result<T> {
+        Ok(tailbound_codec::decode(&self.open(context, body)?)?)
+    }
+
+    /// Undoes [`SharedKey::encrypt`].
+    pub fn open(&self, context: &impl Serialize, body: &[u8]) -> Result<Vec<u8>> {
         let (encapsulated, rest) = split_key(body)?;
         let (nonce, text) = rest.split_first_chunk().context("it is cut short")?;
         let (mut last, mut text) = (self.shared.lock(), text.to_vec());
@@ -100,9 +105,9 @@ impl PrivateKey {
         let shared = last.insert(known.map_or_else(|| self.agree(encapsulated), Ok)?);
         let (nonce, context) = (Nonce::assume_unique_for_key(*nonce), Aad::from(encode(context)?));
         let plain = shared.key.open_in_place(nonce, context, &mut text);
-        Ok(tailbound_codec::decode(
-            plain.map_err(|_| anyhow!("it is not encrypted for this key"))?,
-        )?)
+        let length = plain.map_err(|_| anyhow!("it is not encrypted for this key"))?.len();
+        text.truncate(length);
+        Ok(text)
     }
 }
 

@@ -20,8 +20,9 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 use tailbound_feed::{Answer, Down, ToHost};
+use tailbound_gate::Mark;
 use tailbound_model::{HostName, Incarnation, Version};
 use tailbound_transport::{Identity, Peer, Role, Signature, Verifier};
 
@@ -50,6 +51,16 @@ pub(crate) fn encode(message: &impl Serialize) -> io::Result<Bytes> {
     Ok(tailbound_codec::encode(message).into())
 }
 
+/// A mark goes after a message, where earlier releases do not read.
+fn add_mark(message: &[u8], mark: Option<Mark>) -> Vec<u8> {
+    tailbound_codec::append(&mark, message.to_vec())
+}
+
+fn with_mark<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, Option<Mark>)> {
+    let (message, rest) = tailbound_codec::take(bytes)?;
+    Ok((message, if rest.is_empty() { None } else { tailbound_codec::decode(rest)? }))
+}
+
 #[derive(Clone, Debug)]
 struct HostKey {
     start: Incarnation,
@@ -66,20 +77,22 @@ pub struct Sealer {
     server: Identity,
     /// Each host's latest, oldest first.
     keys: Mutex<HashMap<HostName, Vec<HostKey>>>,
+    pub(crate) witnesses: crate::Witnesses,
 }
 
 impl Sealer {
     /// It knows no host's key yet.
     pub fn new(server: Identity) -> Self {
-        Self { server, keys: Mutex::default() }
+        Self { server, keys: Mutex::default(), witnesses: Default::default() }
     }
 
     /// Takes a [`tailbound_feed::FromHost::Key`], if that host's agent signed it for that start.
     pub fn learn(&self, host: &HostName, start: Incarnation, signed: &[u8]) -> Result<()> {
+        let ((key, signature), mark) = with_mark::<(PublicKey, Signature)>(signed)?;
+        self.witnesses.handle_mark(&agent(host), mark);
         if self.has_key(host, start) {
             return Ok(());
         }
-        let (key, signature): (PublicKey, Signature) = tailbound_codec::decode(signed)?;
         let content = (HOST_KEY, host, start, key);
         let (signer, generation) = Verifier::default().signer(&self.server, &content, signature)?;
         ensure!(signer == agent(host), "it comes from {signer}");
@@ -120,6 +133,7 @@ impl Sealer {
     }
 
     /// Seals a message that [`encode`] gave. Without the host's key the message is lost, as on a bad link.
+    /// So it is if the host has seen an entry that this server lacks.
     pub(crate) fn seal_encoded(
         &self,
         host: HostName,
@@ -127,9 +141,10 @@ impl Sealer {
         plain: &[u8],
     ) -> io::Result<Down> {
         let context = (FOR_HOST, &host, start);
-        let sealed = self
-            .find(&host, start, HostKey::clone)
-            .and_then(|it| Some((it.key.encrypt(&context, plain).ok()?, it)));
+        let sealed = self.find(&host, start, HostKey::clone).and_then(|it| {
+            let plain = add_mark(plain, self.witnesses.mark_for(&agent(&host)).ok()?);
+            Some((it.key.encrypt(&context, &plain).ok()?, it))
+        });
         let Some((body, known)) = sealed else {
             return Ok(Down::Host(host, start, ToHost::KeyWanted));
         };
@@ -156,8 +171,8 @@ pub(crate) struct Opener {
     key: PrivateKey,
     /// The last sender's encapsulated key, whose signature has been checked.
     trusted: Mutex<Option<PublicKey>>,
-    /// The public key with the host's signature, for [`Sealer::learn`].
-    pub signed_key: Bytes,
+    /// The public key with the host's signature.
+    signed_key: Bytes,
 }
 
 impl Opener {
@@ -165,6 +180,11 @@ impl Opener {
         let (key, public) = PrivateKey::generate();
         let signed_key = encode(&(public, own.sign(&(HOST_KEY, host, start, public))?))?;
         Ok(Self { own, key, trusted: Mutex::default(), signed_key })
+    }
+
+    /// For [`Sealer::learn`].
+    pub fn signed_key(&self) -> Bytes {
+        add_mark(&self.signed_key, *self.own.witnessed().borrow()).into()
     }
 
     /// Undoes [`Sealer::seal`], and refuses what lacks a seal that it needs.
@@ -177,7 +197,8 @@ impl Opener {
                     Verifier::default().check(&self.own, &(context, sender), signature)?;
                     *self.trusted.lock() = Some(sender);
                 }
-                let message = self.key.decrypt(&context, &body)?;
+                let (message, mark) = with_mark(&self.key.open(&context, &body)?)?;
+                mark.into_iter().for_each(|mark| self.own.witness(mark));
                 Ok(Down::Host(host, start, message))
             }
             Down::Host(.., message) if needs_seal(&message) => bail!("it is not signed"),
@@ -227,19 +248,19 @@ mod tests {
             (own.clone(), Incarnation(2)),
         ] {
             let impostor = Opener::new(signer, &host, start).unwrap();
-            sealer.learn(&host, START, &impostor.signed_key).unwrap_err();
+            sealer.learn(&host, START, &impostor.signed_key()).unwrap_err();
             assert_eq!(sealer.seal(plain.clone()).unwrap(), wanted);
         }
 
         let [opener, other_key] = [(); 2].map(|()| Opener::new(own.clone(), &host, START).unwrap());
-        sealer.learn(&host, START, &opener.signed_key).unwrap();
+        sealer.learn(&host, START, &opener.signed_key()).unwrap();
         let sealed = sealer.seal(plain.clone()).unwrap();
         assert_eq!(opener.open(sealed.clone()).unwrap(), plain);
         other_key.open(sealed.clone()).unwrap_err();
 
         // A relay can encrypt for the host too, and has seen the server's signature.
         let relay = Sealer::new(authority.identity(Role::Relay, "r"));
-        relay.learn(&host, START, &opener.signed_key).unwrap();
+        relay.learn(&host, START, &opener.signed_key()).unwrap();
         let parts = |down| match down {
             Down::Host(.., ToHost::Sealed { body, signature }) => (body, signature),
             other => panic!("{other:?}"),
@@ -258,6 +279,6 @@ mod tests {
 
         server.revoke([("agent/h".into(), Version { epoch: 1, index: 0 })]);
         assert_eq!(sealer.seal(plain).unwrap(), wanted);
-        sealer.learn(&host, START, &opener.signed_key).unwrap_err();
+        sealer.learn(&host, START, &opener.signed_key()).unwrap_err();
     }
 }

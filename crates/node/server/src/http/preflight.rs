@@ -41,6 +41,9 @@ const FORWARDED_PATIENCE: Duration = Duration::from_millis(750);
 /// Spans an election, and is well within a scraper's time limit.
 const LOCAL_PATIENCE: Duration = Duration::from_secs(1);
 
+/// Relays call a server that has started within this time.
+const WITNESSES_AWAITED: Duration = Duration::from_secs(2);
+
 /// A 503 is promised within 5 s, so a later one is reported as the weaker 504.
 const LATEST_REFUSAL: Duration = Duration::from_millis(4_900);
 
@@ -72,6 +75,7 @@ pub struct Preflight {
     takes_body: bool,
     is_for_teams: bool,
     is_of_a_job: bool,
+    mends_relays: bool,
     screen: Arc<Screen>,
     meter: RouteMeter,
     reads: Limit,
@@ -111,6 +115,7 @@ impl Preflight {
             takes_body,
             is_for_teams: route.is_for_teams,
             is_of_a_job: route.is_of_a_job(),
+            mends_relays: route.mends_relays,
             screen: Screen::of(route),
             meter,
             reads: replica.capacity.reads_of_a_route(),
@@ -233,6 +238,14 @@ impl Preflight {
             }
             _ => (confirm_by(deadline).await?, true),
         };
+        let needs_witnesses = !matches!(self.access, Access::Local(_)) && !self.mends_relays;
+        if needs_witnesses && self.replica.is_unproved() {
+            self.replica.await_witnesses(deadline.min(Instant::now() + WITNESSES_AWAITED)).await;
+        }
+        // An old disk would call a later token wrong, and that is not the cause.
+        if needs_witnesses && self.replica.forming(&ledger).is_none() {
+            self.replica.check_serving(&ledger)?;
+        }
         let held = self.replica.authorize(&ledger, token, role, confirmed).await?;
         let scope = Scope::of(&ledger, held.team, uri)?;
         if !self.is_for_teams {
@@ -241,7 +254,7 @@ impl Preflight {
         let team = scope.own().filter(|team| team.as_str() != DEFAULT_TEAM);
         let caller = team.map(|team| format!("{team}/")).unwrap_or_default() + &held.name;
         if !matches!(self.access, Access::Local(_)) {
-            self.replica.check_formed(&ledger)?;
+            self.replica.check_serving_relays(&ledger)?;
         }
         let token =
             Some(credentials::hash(token)).filter(|it| ledger.access().tokens.contains_key(it));

@@ -55,6 +55,8 @@ pub struct Route {
     pub access: Access,
     /// Whether a token that is confined to a team may call it.
     pub is_for_teams: bool,
+    /// Whether it is answered while the servers wait for their relays.
+    pub mends_relays: bool,
     pub summary: &'static str,
     pub query: Option<SchemaOf>,
     pub body: Option<SchemaOf>,
@@ -78,6 +80,7 @@ impl Route {
             path,
             access,
             is_for_teams: path.starts_with(OF_A_JOB),
+            mends_relays: false,
             summary: "",
             query: None,
             body: None,
@@ -90,6 +93,10 @@ impl Route {
     /// schema is screened. Its handler must keep any other answer to the caller's `Scope`.
     pub fn for_teams(self) -> Self {
         Self { is_for_teams: true, ..self }
+    }
+
+    pub fn mends_relays(self) -> Self {
+        Self { mends_relays: true, ..self }
     }
 
     /// Whether its path names one job.

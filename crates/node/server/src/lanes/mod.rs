@@ -85,7 +85,7 @@ impl<'a> Lead<'a> {
     /// is over. A draft that was planned while an earlier one could still commit would undo it.
     async fn commit(&self, draft: Draft, meter: &LaneMeter) -> Result<Vec<Outcome>, ProposeError> {
         let began = Instant::now();
-        let committed = self.replica.consensus.propose_in(self.term, &draft.finish()).await?;
+        let committed = self.replica.propose_in(self.term, draft.finish()).await?;
         meter.record(&committed.output, began.elapsed());
         Ok(committed.output)
     }

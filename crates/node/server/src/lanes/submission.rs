@@ -87,6 +87,9 @@ impl Replica {
         let deadline = deadline.max(Instant::now() + LEAST_WAIT);
         let outcome = self.admission.enqueue(write, outcome, deadline).await;
         drop(turn);
+        if let Ok(receipt) = &outcome {
+            self.until_witnessed(receipt.index).await;
+        }
         // For its audit line.
         tailbound_transport::log::written().await;
         outcome

@@ -25,7 +25,7 @@ pub async fn run(replica: Arc<Replica>) {
             {
                 let mut draft = lead.tenure.draft(replica.applied(), replica.now(), replica.wall());
                 draft.push(Change::Cluster(ClusterChange::Raise(version)));
-                match replica.consensus.propose_in(lead.term, &draft.finish()).await {
+                match replica.propose_in(lead.term, draft.finish()).await {
                     Ok(_) => tracing::info!("every server has cluster version {version}"),
                     Err(error) => tracing::debug!(%error, "cannot raise the cluster's version"),
                 }

@@ -147,7 +147,7 @@ pub async fn scrape(
     let accept = headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok());
     let protobuf = accept.is_some_and(|accept| accept.contains("application/vnd.google.protobuf"));
     let body = aside(move || {
-        let ledger = Some(ledger).filter(|it| confirmed && replica.forming(it).is_none());
+        let ledger = Some(ledger).filter(|it| confirmed && replica.hold(it).is_none());
         let mut registry = replica.metrics.registry();
         registry.register_collector(Box::new(cluster::Scrape { replica, ledger, scope }));
         if protobuf {

@@ -76,7 +76,7 @@ pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
             .or_else(|| replica.hub.is_copying_history().then(|| format!("it {COPYING}"))),
         forks: forks.map(|path| path.display().to_string()).collect(),
         later_epoch: epochs::followed_instead(&replica),
-        hold: status.hold.map(|hold| hold.to_string()).or_else(|| replica.forming(&ledger)),
+        hold: status.hold.map(|hold| hold.to_string()).or_else(|| replica.hold(&ledger)),
         erased,
         history_unwritten: replica.hub.is_history_unwritten(),
     })

@@ -91,6 +91,12 @@ pub async fn revoke(
 ) -> ApiResult<Json<Committed>> {
     let name = new.name.parse().map_err(|error| ApiError::invalid("name", error))?;
     let node = Peer { role: role_of(new.role), name };
+    if node.role == Role::Relay && replica.is_unproved() {
+        let index = replica.commit_while_held(revocations::of(&node)).await?;
+        tracing::info!(target: "audit", token = write.cleared.caller, index, "revoked {node}");
+        return Ok(Json(Committed { index }));
+    }
+    replica.check_serving(&write.cleared.ledger)?;
     let request = if is_in_use(&replica, &write.cleared.ledger, &node) {
         let command = if node.role == Role::Server { "cluster remove" } else { "host forget" };
         let message =
@@ -140,8 +146,10 @@ pub async fn join(
         || claim.basis == Basis::BoundToken && claim.role != Role::Server
     {
         let ledger = replica.confirmed().await?;
-        if claim.role != Role::Server {
-            replica.check_formed(&ledger)?;
+        match claim.role {
+            Role::Server if replica.forming(&ledger).is_some() => {}
+            Role::Relay => replica.check_serving_relays(&ledger)?,
+            _ => replica.check_serving(&ledger)?,
         }
         if let Some(leaders_answer) = replica.forward(&parts, &body).await {
             return Ok(leaders_answer);

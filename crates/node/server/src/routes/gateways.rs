@@ -38,7 +38,7 @@ pub async fn routes(
     let request = RouteRequest::check(&replica.identity, &hex::decode(signed).unwrap_or_default())
         .map_err(|_| forbidden("only a gateway of this cluster gets its routes".into()))?;
     let (mut watch, mut ledger) = (Watch::new(&replica, WAIT), replica.confirmed().await?);
-    replica.check_formed(&ledger)?;
+    replica.check_serving(&ledger)?;
     let servers = |replica: &Replica| {
         let urls = replica.consensus.members().into_iter().map(|seat| seat.member.api_address);
         [(RouteTable::SERVERS_HEADER, Vec::from_iter(urls).join(" "))]

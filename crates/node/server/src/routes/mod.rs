@@ -321,6 +321,7 @@ fn credentials() -> Vec<Route> {
             .body::<api::NewJoinToken>()
             .answer::<api::IssuedToken>(),
         Route::new("POST /v1/revocations", Write(Admin), enrolment::revoke)
+            .mends_relays()
             .summary("Revoke a node's certificates, and the join tokens made so far for its name")
             .body::<api::NewRevocation>()
             .answer::<api::Committed>(),

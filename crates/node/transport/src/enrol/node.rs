@@ -59,6 +59,7 @@ impl NodeArgs {
             Vec::new(),
             self.join.clone(),
         )));
+        tokio::spawn(crate::vital::task(identity.keep_mark(&dir)));
         Ok(Node { identity, dir })
     }
 
