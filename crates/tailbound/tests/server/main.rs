@@ -27,6 +27,7 @@ mod secrets;
 mod stored;
 mod teams;
 mod unread_log;
+mod witnesses;
 
 use tailbound_devcluster::{Cluster, Config};
 

@@ -1,0 +1,123 @@
+//! Servers that have all restarted, and what their relays and hosts have seen.
+
+use std::fs;
+
+use tailbound_devcluster::{Cluster, Config};
+use tailbound_gate::Mark;
+
+use crate::{
+    common, hollow_cluster,
+    http::{Api, SERVICE},
+    job_names,
+    old_disks::{copy, health_when},
+};
+
+const SERVER: &str = "server-1";
+const JOB: &str = r#"{"command": ["sleep", "600"], "class": "reserved", "cpu": 0.1}"#;
+const SECRET: &str = r#"{"value": "x"}"#;
+
+/// Stops `node`, and copies its folder.
+fn keep(cluster: &mut Cluster, node: &str, name: &str) {
+    cluster.kill(node).unwrap();
+    copy(&cluster.node(node).data_dir, &cluster.dir().join(name).join(node));
+}
+
+/// Stops `node`, and gives it that copy.
+fn put_back(cluster: &mut Cluster, node: &str, name: &str) {
+    cluster.wipe(node).unwrap();
+    copy(&cluster.dir().join(name).join(node), &cluster.node(node).data_dir);
+}
+
+fn stored_mark(cluster: &Cluster) -> Option<Mark> {
+    let bytes = fs::read(cluster.node("relay-1").data_dir.join("tls/witnessed")).ok()?;
+    tailbound_codec::decode(&bytes).ok()
+}
+
+/// Waits until the log has an entry that witnesses can be told of.
+async fn witnessed(cluster: &Cluster) -> Api {
+    common::eventually("the relay to store a mark", async || stored_mark(cluster)).await;
+    Api::of(cluster, SERVER)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_that_are_all_on_old_disks_serve_nothing_until_one_is_recovered() {
+    for count in [1, 3] {
+        let mut cluster = hollow_cluster(count, 1).await;
+        let servers = Vec::from_iter((1..=count).map(|number| format!("server-{number}")));
+        let api = witnessed(&cluster).await;
+        servers.iter().for_each(|server| keep(&mut cluster, server, "old"));
+        servers.iter().for_each(|server| cluster.restart(server).unwrap());
+        let lost = api.until(200, "PUT /v1/jobs/lost", SERVICE).await["index"].as_u64().unwrap();
+        let has_it = async || stored_mark(&cluster).filter(|mark| mark.index >= lost);
+        common::eventually("the relay to store a later mark", has_it).await;
+
+        cluster.kill("relay-1").unwrap();
+        servers.iter().for_each(|server| put_back(&mut cluster, server, "old"));
+        servers.iter().for_each(|server| cluster.restart(server).unwrap());
+        health_when(&api, "hold", "must hear from relay/relay-1").await;
+        api.expect(503, "PUT /v1/secrets/forked", SECRET).await;
+        cluster.restart("relay-1").unwrap();
+        health_when(&api, "hold", "disk is old").await;
+        api.expect(503, "PUT /v1/secrets/forked", SECRET).await;
+        api.expect(503, "GET /v1/jobs/lost", "").await;
+        assert!(!cluster.command().arg("doctor").output().unwrap().status.success());
+
+        servers.iter().for_each(|server| cluster.kill(server).unwrap());
+        let recovered = common::run_offline(&cluster, SERVER, &["--recover", "--servers", "1"]);
+        assert!(recovered.status.success(), "{recovered:?}");
+        cluster.restart(SERVER).unwrap();
+        assert_eq!(job_names(&api).await, [""; 0]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_keeps_its_tasks_from_a_fork_that_has_passed_the_real_log() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    let api = witnessed(&cluster).await;
+    for node in [SERVER, "relay-1"] {
+        keep(&mut cluster, node, "old");
+    }
+    [SERVER, "relay-1"].iter().for_each(|node| cluster.restart(node).unwrap());
+    let real = api.until(200, "PUT /v1/jobs/kept", JOB).await["index"].as_u64().unwrap();
+    let before = common::ready_tasks(&cluster, "kept", 1).await.remove(0);
+    keep(&mut cluster, SERVER, "whole");
+    cluster.kill("host-1").unwrap();
+
+    // With the relay rolled back too and the host away, nothing can tell.
+    [SERVER, "relay-1"].iter().for_each(|node| put_back(&mut cluster, node, "old"));
+    [SERVER, "relay-1"].iter().for_each(|node| cluster.restart(node).unwrap());
+    while api.until(200, "PUT /v1/secrets/filler", SECRET).await["index"].as_u64() < Some(real + 20) {}
+    cluster.restart("host-1").unwrap();
+    health_when(&api, "hold", "agent/host-1 has seen").await;
+    api.expect(503, "PUT /v1/jobs/kept", JOB).await;
+
+    // The relay has met the fork, so it must forget that.
+    put_back(&mut cluster, SERVER, "whole");
+    put_back(&mut cluster, "relay-1", "old");
+    [SERVER, "relay-1"].iter().for_each(|node| cluster.restart(node).unwrap());
+    api.until(200, "PUT /v1/jobs/later", JOB).await;
+    common::ready_tasks(&cluster, "later", 1).await;
+    assert_eq!(common::ready_tasks(&cluster, "kept", 1).await[0].pid, before.pid);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_is_gone_or_makes_up_a_mark_does_not_stop_a_restarted_server() {
+    let config = Config { servers: 1, relays: 2, hosts: 0, hollow: 2, ..common::config() };
+    let mut cluster = common::start(config).await;
+    let api = witnessed(&cluster).await;
+    [SERVER, "relay-1", "relay-2"].iter().for_each(|node| cluster.kill(node).unwrap());
+    let made_up = Mark { index: 1_000_000, ..stored_mark(&cluster).unwrap() };
+    let file = cluster.node("relay-1").data_dir.join("tls/witnessed");
+    fs::write(file, tailbound_codec::encode(&made_up)).unwrap();
+    [SERVER, "relay-1"].iter().for_each(|node| cluster.restart(node).unwrap());
+    api.until(200, "PUT /v1/secrets/with-one-relay", SECRET).await;
+
+    [SERVER, "relay-1"].iter().for_each(|node| cluster.kill(node).unwrap());
+    cluster.restart(SERVER).unwrap();
+    for relay in ["relay-1", "relay-2"] {
+        health_when(&api, "hold", &format!("tailbound revoke relay {relay}")).await;
+        let body = format!(r#"{{"role": "relay", "name": "{relay}"}}"#);
+        api.until(200, "POST /v1/revocations", &body).await;
+    }
+    api.until(200, "PUT /v1/secrets/with-none", SECRET).await;
+}
