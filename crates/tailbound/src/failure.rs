@@ -17,7 +17,7 @@ pub enum Exit {
     Refused = 1,
     BadInput = 2,
     Unknown = 3,
-    /// The write was committed, but the rollout or run that it started failed.
+    /// The write was committed, but the rollout or run that it started failed, or no relay stored a revocation.
     Failed = 4,
     /// The command was carried out, but its output could not be written.
     OutputLost = 5,

@@ -91,6 +91,9 @@ bodies! {
     pub struct Committed {
         /// The write's position in the log.
         pub index: u64,
+        /// It is a revocation that no relay has stored, which restoring an earlier backup could undo.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub needs_backup: bool,
     }
 
     /// CPU and memory.

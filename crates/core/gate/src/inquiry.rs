@@ -105,7 +105,8 @@ impl Inquiry {
             all.map(|it| if has_spoken(&it) { 1 } else { -1 }).sum::<i64>()
         };
         let has_no_witness = self.timeline.writer().is_none();
-        if self.doubts.is_empty() && (has_no_witness || relays.iter().all(has_spoken) || margin() > 0)
+        if self.doubts.is_empty()
+            && (has_no_witness || relays.iter().all(has_spoken) || margin() > 0)
         {
             self.handle_trusted_peer();
         }

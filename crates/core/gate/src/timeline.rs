@@ -72,7 +72,8 @@ impl Timeline {
     /// Whether this timeline, of `epoch`, is without the entry that `mark` names. An operator has
     /// given up the ends of earlier epochs.
     pub fn lacks(&self, epoch: u64, mark: Mark) -> bool {
-        let has = |it: &Stint| it.writer == mark.writer && (it.first..=it.last).contains(&mark.index);
+        let has =
+            |it: &Stint| it.writer == mark.writer && (it.first..=it.last).contains(&mark.index);
         let mut newest_first = self.current.iter().chain(self.earlier.iter().rev());
         mark.epoch > epoch
             || mark.epoch == epoch && mark.index > self.forgotten && !newest_first.any(has)

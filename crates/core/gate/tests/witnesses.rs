@@ -73,7 +73,8 @@ fn a_server_is_refuted_exactly_if_it_lacks_what_a_witness_that_spoke_has_seen() 
                 assert_eq!(inquiry.may_tell(&name(witness)), !lacks(witness), "seed {seed}");
 
                 let heard = spoke.iter().filter(|it| **it).count();
-                let is_enough = is_new || spoke[..RELAYS] == [true; RELAYS] || 2 * heard > WITNESSES;
+                let is_enough =
+                    is_new || spoke[..RELAYS] == [true; RELAYS] || 2 * heard > WITNESSES;
                 match (confirm(&mut inquiry), (0..WITNESSES).any(lacks), is_enough) {
                     (Standing::Refuted(..), true, _) => refuted += 1,
                     (Standing::Unproved, false, false) => {}

@@ -54,7 +54,7 @@ impl Ledger {
     }
 
     /// Adds an API token to a ledger that is being restored.
-    pub fn grant_token(&mut self, hash: [u8; 32], token: Token) {
+    pub(crate) fn grant_token(&mut self, hash: [u8; 32], token: Token) {
         self.access.tokens.insert(hash, token);
     }
 

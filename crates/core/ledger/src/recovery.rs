@@ -5,8 +5,8 @@
 //!
 //! | Doubt | What waits | Evidence | Order |
 //! |---|---|---|---|
-//! | Was a token revoked? | The backup's tokens | Every relay's list of revocations | `token resume` |
-//! | Has a volume moved? | Launches, new volumes, removals | Those lists, and every host's report | `volume resume --force` |
+//! | Was a credential revoked? | Earlier tokens of both kinds, orders to hosts, gateways' routes | Every relay's list of revocations | `token resume` |
+//! | Is every host known? | Volumes, join tokens with no name | Those lists, and every host's report | `volume resume --force` |
 //!
 //! `apply/volume_search.rs` takes in the hosts' reports.
 
@@ -153,6 +153,34 @@ impl Ledger {
     /// Whether any token waits for the lists.
     pub fn has_suspended_tokens(&self) -> bool {
         matches!(&self.recovery.lists, Lists::Awaited { suspended, .. } if !suspended.is_empty())
+    }
+
+    /// Whether hosts and gateways are told nothing, since any of them may have been revoked. Either
+    /// order to go on without the lists ends that.
+    pub fn withholds_orders(&self) -> bool {
+        self.has_suspended_tokens() && self.awaits_resume()
+    }
+
+    /// Why a join token of the epoch `issued` must wait, if it must. One that `takes_any_name` could
+    /// take that of a node which the backup lacks: the lists name relays and gateways, but not hosts.
+    pub fn holds_enrolment(
+        &self,
+        issued: u64,
+        takes_any_name: bool,
+        is_host: bool,
+    ) -> Option<String> {
+        let lists = self.missing_lists().filter(|_| self.has_suspended_tokens());
+        if let Some(missing) = lists.filter(|_| takes_any_name || issued < self.version.epoch) {
+            return Some(format!(
+                "the cluster was restored, and {missing}. Bring the relays back, or use a new join \
+                 token made with --name"
+            ));
+        }
+        (takes_any_name && is_host && self.awaits_resume()).then(|| {
+            "the cluster was restored, and a host that it does not know yet may have this name. Use a \
+             join token made with --name, or run `tailbound volume resume` once every host is back"
+                .into()
+        })
     }
 
     /// Whether the last entry is of disk format 2 or earlier.

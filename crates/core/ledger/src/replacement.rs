@@ -169,7 +169,7 @@ impl Ledger {
             && job.spec().stops_first()
             && task.class.is_committed()
             && task.volume.is_none()
-            && self.track(task).first_ran.is_some()
+            && (self.track(task).first_ran.is_some() || self.predates_epoch(task.id))
     }
 
     /// The job's places that a drain still waits for, each with the host that it was taken from.

@@ -143,6 +143,11 @@ impl Ledger {
         self.event_numbers.leap(self.events.kept().end, first);
     }
 
+    /// Whether `task` was granted before the last restore.
+    pub(crate) fn predates_epoch(&self, task: tailbound_model::TaskId) -> bool {
+        task.0 <= self.version.epoch.saturating_mul(IDS_PER_EPOCH_MILLISECOND)
+    }
+
     /// Gives a restored backup another certificate authority, under which every name is free again.
     pub fn replace_authority(&mut self, authority: Secret) {
         self.access.authority = Some(authority);

@@ -70,7 +70,8 @@ impl Witnesses {
     /// Returns once a relay has a mark at `index` or later, or at once if no relay takes marks.
     pub async fn until_received(&self, epoch: u64, index: u64) {
         let mut received = self.received.subscribe();
-        let covers = |it: &Option<Mark>| it.is_some_and(|it| (it.epoch, it.index) >= (epoch, index));
+        let covers =
+            |it: &Option<Mark>| it.is_some_and(|it| (it.epoch, it.index) >= (epoch, index));
         tokio::select! {
             _ = received.wait_for(covers) => {}
             () = self.given.closed() => {}

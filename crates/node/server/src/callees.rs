@@ -58,7 +58,7 @@ pub async fn publish(replica: Arc<Replica>) {
     let (mut applied, mut published) = (replica.consensus.applied(), Published::new());
     for count in 0.. {
         let (began, mut silences, before) = (Instant::now(), None, std::mem::take(&mut published));
-        let leading = replica.leading_term().map(|term| (term, replica.hub.wanted_jobs()));
+        let leading = replica.ordering_term().map(|term| (term, replica.hub.wanted_jobs()));
         if let Some((term, wanted)) = leading.filter(|(_, wanted)| !wanted.is_empty()) {
             let watched =
                 silences.insert(withdrawals::subscribe(&replica, &replica.applied()).await);

@@ -57,8 +57,8 @@ pub fn authorize(ledger: &Ledger, token: &str, needed: Role, now: UnixMillis) ->
     }
     if let Some(missing) = ledger.missing_lists().filter(|_| ledger.is_suspended(&hash(token))) {
         let message = format!(
-            "the cluster was restored, and the token {} is suspended, since {missing}. Bring the relays \
-             back; or take the token in the restored server's admin.token, revoke what was revoked \
+            "the cluster was restored, and the token {} is suspended, since {missing}. Hosts get no \
+             orders meanwhile. Bring the relays back; or take the token in the restored server's admin.token, revoke what was revoked \
              after the backup, and run `tailbound token resume`",
             held.name
         );

@@ -66,7 +66,8 @@ impl Replica {
             // The first entry of a term tells the ledger how long it had no leader.
             entry.stamp.wall = self.time();
         }
-        let committed = timeout(OUTCOME_TIMEOUT, self.propose_in(self.raft_term().unwrap_or(0), entry));
+        let committed =
+            timeout(OUTCOME_TIMEOUT, self.propose_in(self.raft_term().unwrap_or(0), entry));
         Ok(committed.await.unwrap_or(Err(ProposeError::Unknown))?.index)
     }
 }

@@ -24,12 +24,13 @@ pub async fn run(replica: Arc<Replica>) {
             replica.hub.set_members(feeds.collect());
             members = seats;
         }
-        if term != replica.leading_term() {
-            (term, unpublished) = (replica.leading_term(), 0);
+        if term != replica.ordering_term() {
+            (term, unpublished) = (replica.ordering_term(), 0);
             replica.hub.set_leading(term.is_some());
         }
         let ledger = replica.show_witnesses_the_ledger();
-        let given = if term.is_some() { ledger.timeline() } else { &Default::default() };
+        let leads = term.is_some() || replica.leading_term().is_some();
+        let given = if leads { ledger.timeline() } else { &Default::default() };
         let is_alone = members.iter().filter(|seat| seat.voter).count() == 1;
         replica.hub.witnesses().give(ledger.version().epoch, given, is_alone);
         replica.identity.revoke(ledger.access().revoked_since(&access));

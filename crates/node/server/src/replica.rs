@@ -106,6 +106,11 @@ impl Replica {
         self.raft_term().filter(|_| is_trusted && self.forming(&self.applied()).is_none())
     }
 
+    /// The same, unless a restore keeps it from telling hosts anything.
+    pub fn ordering_term(&self) -> Option<u64> {
+        self.leading_term().filter(|_| !self.applied().withholds_orders())
+    }
+
     /// The term in which this replica believes that it leads the log.
     pub fn raft_term(&self) -> Option<u64> {
         let leader = self.consensus.leader();

@@ -22,22 +22,18 @@ use crate::{
 enum Tokens {
     /// They all work on a rehearsal, which needs no new one.
     Rehearsed,
-    /// They work on a server that recovers the data which it was serving. But a lost write may have
-    /// made the only admin token that is not revoked.
-    Kept,
-    /// Any of a backup's may have been revoked since.
+    /// Any may have been revoked by a write that the data lacks.
     Suspended,
     /// Whoever stole the authority may have any token, or have made one.
     Void,
 }
 
 impl Tokens {
-    fn of(source: &Source, options: &Options) -> Self {
-        match (source, options) {
-            (_, Options { rehearse: true, .. }) => Self::Rehearsed,
-            (_, Options { new_authority: true, .. }) => Self::Void,
-            (Source::Backup(_), _) => Self::Suspended,
-            (Source::OwnData, _) => Self::Kept,
+    fn of(options: &Options) -> Self {
+        match options {
+            Options { rehearse: true, .. } => Self::Rehearsed,
+            Options { new_authority: true, .. } => Self::Void,
+            _ => Self::Suspended,
         }
     }
 }
@@ -71,7 +67,7 @@ impl Folder {
         let order = Restore { source: source.clone(), old_servers, after_epoch };
         let is_new = options.new_authority || options.rehearse;
         let authority = is_new.then(Authority::generate).transpose()?;
-        let tokens = Tokens::of(source, options);
+        let tokens = Tokens::of(options);
         let admin = credentials::token_text(rand::random());
         let mut kept = Vec::new();
         let amend = |state: &mut Replicated| {
@@ -95,7 +91,6 @@ impl Folder {
             match tokens {
                 // No relay can reach a rehearsal, to end an earlier restore's suspension.
                 Tokens::Rehearsed => ledger.resume_tokens(),
-                Tokens::Kept => ledger.grant_token(hash, token),
                 Tokens::Suspended => ledger.suspend_tokens(hash, token),
                 Tokens::Void => ledger.replace_tokens(hash, first_admin()),
             }
@@ -120,7 +115,6 @@ impl Folder {
         let new_token = format!("A new admin token is in {}.", self.token_path().display());
         match tokens {
             Tokens::Rehearsed => {}
-            Tokens::Kept => println!("{new_token}"),
             Tokens::Suspended => {
                 kept.iter().for_each(|line| println!("Kept from this folder: {line}."));
                 println!("{} {new_token}", describe_access(ledger));

@@ -6,7 +6,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use axum::Json;
 use futures::future::try_join_all;
+use tailbound_api::Committed;
 use tailbound_ledger::{Access, AccessChange, Ledger};
 use tailbound_model::{HostName, Version};
 use tailbound_planner::Request;
@@ -29,6 +31,8 @@ const AT_ONCE: usize = 250;
 
 /// A revocation is in force once it is committed, so a relay that is down does not hold its answer up for longer.
 const RELAYS_AWAITED: Duration = Duration::from_secs(2);
+/// The first relay to store it gets longer, if any is attached, since the command fails without one.
+const FIRST_RELAY_AWAITED: Duration = Duration::from_secs(4);
 
 /// The change that revokes `node`.
 pub fn of(node: &Peer) -> AccessChange {
@@ -39,21 +43,26 @@ pub fn of(node: &Peer) -> AccessChange {
 }
 
 /// Waits until the revocation at `index` is on this server's disk and on its relays', where a restore finds it.
-pub async fn until_stored(replica: &Replica, index: u64) {
+pub async fn until_stored(replica: &Replica, index: u64) -> Json<Committed> {
     let (ledger, began) = (replica.applied(), Instant::now());
     let version = Version { index, ..ledger.version() };
     let least = usize::from(ledger.access().enrolled_as("relay/").next().is_some());
-    while began.elapsed() < RELAYS_AWAITED {
+    loop {
         let relays =
             replica.identity.summaries().iter().filter(|(_, it)| it.stored >= version).count();
-        if replica.identity.stored_register() >= version
-            && relays >= replica.hub.relays().max(least)
-        {
-            return;
+        let (attached, needs_backup) = (replica.hub.relays(), relays < least);
+        if replica.identity.stored_register() >= version && relays >= attached.max(least) {
+            return Json(Committed { index, needs_backup });
+        }
+        let limit = if needs_backup && attached > 0 { FIRST_RELAY_AWAITED } else { RELAYS_AWAITED };
+        if began.elapsed() >= limit {
+            tracing::warn!(
+                "not every relay has stored the revocation at index {index}; save a new backup"
+            );
+            return Json(Committed { index, needs_backup });
         }
         sleep(LOOK_AGAIN / 10).await;
     }
-    tracing::warn!("not every relay has stored the revocation at index {index}; save a new backup");
 }
 
 /// The relays and gateways that hold a good certificate, though `ledger` has not seen them enrol.
@@ -120,6 +129,8 @@ fn write_down(replica: &Replica, ledger: &Ledger) -> anyhow::Result<()> {
     let revoked = ledger.access().revoked_since(&Access::default());
     let join_tokens =
         revoked.iter().map(|(node, _)| ledger.join_tokens_void_before(node)).collect();
+    let hosts = revoked.iter().filter_map(|(node, _)| node.strip_prefix("agent/")?.parse().ok());
+    let forgotten = hosts.filter(|host| is_barred(ledger, host)).collect();
     replica.identity.sign_register(Register {
         version: ledger.version(),
         nodes: revoked,
@@ -131,6 +142,7 @@ fn write_down(replica: &Replica, ledger: &Ledger) -> anyhow::Result<()> {
             nodes,
             labels: labels_of_roster(ledger),
             join_tokens,
+            forgotten,
         }),
     })?;
     Ok(rescue::store_key(replica.folder.dir.path(), ledger.rescue_key())?)
@@ -155,10 +167,34 @@ fn hash_label(node: &str, name: &str, value: &str) -> [u8; 32] {
     credentials::hash(serde_json::json!([node, name, value]).to_string())
 }
 
+fn is_barred(ledger: &Ledger, host: &HostName) -> bool {
+    ledger.access().revocation(host).is_some_and(|it| it.barred)
+}
+
+/// The hosts of a restored `ledger` that were forgotten after its backup. Until every list has come, a
+/// later one may show that such a host enrolled again.
+pub fn forgotten_since_backup(replica: &Replica, ledger: &Ledger) -> Vec<HostName> {
+    if !ledger.awaits_resume() || ledger.missing_lists().is_some() {
+        return Vec::new();
+    }
+    let (mut forgotten, registers) = (BTreeSet::new(), replica.identity.registers());
+    for register in registers.iter().filter(|it| it.version.epoch < ledger.version().epoch) {
+        // The backup may be later than the list. And after a restore, a name that enrols again is revoked anew.
+        let is_last_word = |host: &&HostName| {
+            let known = ledger.host_named(host.as_str()).zip(ledger.access().revocation(host));
+            known.is_some_and(|(host, revoked)| {
+                host.registered_index < revoked.at.index && revoked.at <= register.version
+            })
+        };
+        let listed = register.roster.iter().flat_map(|it| &it.forgotten);
+        forgotten.extend(listed.filter(is_last_word).cloned());
+    }
+    Vec::from_iter(forgotten)
+}
+
 fn volume_hosts(ledger: &Ledger) -> Vec<HostName> {
-    let is_barred = |host| ledger.access().revocation(host).is_some_and(|it| it.barred);
     let names = ledger.volume_hosts().map(|host| host.name());
-    names.filter(|name| !is_barred(name)).cloned().collect()
+    names.filter(|name| !is_barred(ledger, name)).cloned().collect()
 }
 
 /// Heeds the registers that relays bring. That of its own epoch may be ahead of a server that is cut off

@@ -106,7 +106,9 @@ impl Replica {
             Standing::Unproved => {
                 let unheard = self.hub.witnesses().inquiry().unheard(relays(ledger));
                 let Some(first) = unheard.first() else {
-                    return Some("this server is checking its disk against what its relays saw".into());
+                    return Some(
+                        "this server is checking its disk against what its relays saw".into(),
+                    );
                 };
                 format!(
                     "every server has restarted, and this one must hear from {} before it can trust \
@@ -150,7 +152,8 @@ impl Replica {
     pub async fn until_witnessed(&self, index: u64) {
         if self.voters() == 1 {
             let epoch = self.consensus.applied().borrow().version.epoch;
-            let _ = timeout(RECEIPT_AWAITED, self.hub.witnesses().until_received(epoch, index)).await;
+            let _ =
+                timeout(RECEIPT_AWAITED, self.hub.witnesses().until_received(epoch, index)).await;
         }
     }
 }

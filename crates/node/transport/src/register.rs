@@ -52,12 +52,16 @@ pub struct Roster {
     /// earlier than the node's revocation if that was only a change of key.
     #[serde(default)]
     pub join_tokens: Vec<Version>,
+    /// The hosts that had been forgotten, and had not enrolled again.
+    #[serde(default)]
+    pub forgotten: Vec<HostName>,
 }
 
 impl Register {
     fn replaces(&self, old: &Self) -> bool {
-        let [ours, theirs] =
-            [self, old].map(|it| it.roster.as_ref().map(|it| (&it.tokens, &it.nodes, &it.labels)));
+        let [ours, theirs] = [self, old].map(|it| {
+            it.roster.as_ref().map(|it| (&it.tokens, &it.nodes, &it.labels, &it.forgotten))
+        });
         (old.version, theirs.is_some()) < (self.version, ours.is_some())
             && (ours.is_some() && ours != theirs || old.fingerprint() != self.fingerprint())
     }
@@ -258,6 +262,7 @@ mod tests {
             nodes: vec!["relay/r".into()],
             labels: vec![],
             join_tokens: vec![],
+            forgotten: vec![],
         };
         let mut signed = Vec::new();
         for roster in [None, Some(roster)] {

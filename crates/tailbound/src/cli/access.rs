@@ -96,8 +96,10 @@ impl TokenCommand {
             Self::Revoke { name, writing } => {
                 let session = writing.connect()?;
                 let committed = session.client.revoke_token(name.as_str()).await?;
-                session
-                    .confirm(&committed, Text::styled(BOLD, format!("Revoked the token {name}")));
+                session.confirm_revoked(
+                    &committed,
+                    Text::styled(BOLD, format!("Revoked the token {name}")),
+                )?;
             }
             Self::Resume(writing) => {
                 let session = writing.connect()?;
@@ -174,8 +176,7 @@ impl Revoke {
         let node = NewRevocation { role: self.role.into(), name: self.name };
         let committed = session.client.revoke_node(&node).await?;
         let done = format!("Revoked {} {}", words::name(node.role), node.name);
-        session.confirm(&committed, Text::styled(BOLD, done));
-        Ok(())
+        session.confirm_revoked(&committed, Text::styled(BOLD, done))
     }
 }
 

@@ -72,8 +72,10 @@ impl Command {
             Command::Forget { host, writing } => {
                 let session = writing.connect()?;
                 let committed = session.client.forget(host.as_str()).await?;
-                session
-                    .confirm(&committed, Text::styled(BOLD, format!("Forgot and revoked {host}")));
+                session.confirm_revoked(
+                    &committed,
+                    Text::styled(BOLD, format!("Forgot and revoked {host}")),
+                )?;
             }
         }
         Ok(())

@@ -61,7 +61,8 @@ impl Command {
             Self::Remove { server, writing } => {
                 let session = writing.connect()?;
                 let committed = session.client.remove_member(server.as_str()).await?;
-                session.confirm(&committed, Text::styled(BOLD, format!("Removed {server}")));
+                session
+                    .confirm_revoked(&committed, Text::styled(BOLD, format!("Removed {server}")))?;
             }
             Self::Expect { count, writing } => {
                 let session = writing.connect()?;

@@ -126,6 +126,22 @@ impl Session {
         }
     }
 
+    /// The same for a revocation, which fails if a restore could undo it.
+    pub fn confirm_revoked(
+        &self,
+        answer: &tailbound_client::api::Committed,
+        what: Text,
+    ) -> Outcome {
+        if !answer.needs_backup {
+            self.confirm(answer, what);
+            return Ok(());
+        }
+        note(self.receipt(what));
+        let message = "the revocation is in force, but no relay has stored it, so restoring an earlier \
+            backup could undo it. Run `tailbound snapshot save`, or start a relay";
+        Err(Failure::new(crate::failure::Exit::Failed, "needs_backup", message))
+    }
+
     pub fn receipt(&self, what: impl Into<Text>) -> Text {
         what.into().then(Text::styled(DIM, format!(" on {}", self.place())))
     }

@@ -67,47 +67,14 @@ async fn a_restore_does_not_take_the_hosts_from_one_that_was_made_after_it() {
     cluster.wipe(SERVER).unwrap();
     copy(&cluster.dir().join("abandoned"), &data);
     cluster.restart(SERVER).unwrap();
-    // The relay has gone on to the later restore, so it frees none of this one's tokens.
-    let admin = api.token(fs::read_to_string(data.join("admin.token")).unwrap().trim());
-    admin.until(200, "POST /v1/cluster/resume-tokens", "").await;
-    api.until(200, "GET /v1/jobs", "").await;
+    health_when(&api, "hold", "--after-epoch 5000000000001").await;
     health_when(&api, "later_epoch", "5000000000001").await;
     // It would have begun again by now.
     tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(api.get("/v1/hosts/host-1").await["measurement_age_ms"].is_null());
+    health_when(&api, "later_epoch", "5000000000001").await;
+    api.expect(503, "GET /v1/jobs", "").await;
     let doctor = cluster.command().arg("doctor").output().unwrap();
     assert!(String::from_utf8_lossy(&doctor.stdout).contains("--after-epoch 5000000000001"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_restarted_agent_keeps_its_tasks_from_a_server_on_an_old_disk() {
-    let mut cluster = common::start(common::small_config(1)).await;
-    let (api, data) = (Api::of(&cluster, SERVER), cluster.node(SERVER).data_dir.clone());
-    cluster.kill(SERVER).unwrap();
-    copy(&data, &cluster.dir().join("old"));
-    cluster.restart(SERVER).unwrap();
-    // The old disk must not get as far by itself during the test.
-    for number in 0..300 {
-        api.until(200, "PUT /v1/secrets/filler", &format!(r#"{{"value": "{number}"}}"#)).await;
-    }
-    api.until(200, "PUT /v1/jobs/kept", JOB).await;
-    let before = common::ready_tasks(&cluster, "kept", 1).await.remove(0);
-
-    cluster.kill(SERVER).unwrap();
-    copy(&data, &cluster.dir().join("whole"));
-    for disk in ["old", "whole"] {
-        cluster.wipe(SERVER).unwrap();
-        copy(&cluster.dir().join(disk), &data);
-        if disk == "old" {
-            cluster.restart("host-1").unwrap();
-        }
-        cluster.restart(SERVER).unwrap();
-        let ignored = async || cluster.log("host-1").contains("older than").then_some(());
-        eventually("the agent to ignore the old assignment", ignored).await;
-    }
-    api.until(200, "PUT /v1/jobs/later", JOB).await;
-    common::ready_tasks(&cluster, "later", 1).await;
-    assert_eq!(common::ready_tasks(&cluster, "kept", 1).await[0].pid, before.pid);
 }
 
 #[tokio::test(flavor = "multi_thread")]

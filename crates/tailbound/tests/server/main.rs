@@ -12,6 +12,7 @@ mod epochs;
 mod failover;
 mod formation;
 mod freshness;
+mod held;
 mod history;
 mod http;
 mod limits;

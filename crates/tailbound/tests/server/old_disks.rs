@@ -64,10 +64,16 @@ async fn rolled_back_founder() -> Cluster {
 async fn what_a_server_acknowledged_alone_on_an_old_disk_is_kept_aside_and_reported() {
     let mut cluster = rolled_back_founder().await;
     let founder = Api::of(&cluster, SERVERS[0]);
+    // With its only witness away, nothing tells it that its disk is old.
+    cluster.kill("relay-1").unwrap();
     cluster.restart(SERVERS[0]).unwrap();
+    let admin = fs::read_to_string(cluster.node(SERVERS[0]).data_dir.join("admin.token")).unwrap();
+    founder.token(admin.trim()).until(200, "POST /v1/cluster/resume-tokens", "").await;
     founder.until(200, "PUT /v1/secrets/alone", r#"{"value": "x"}"#).await;
 
     SERVERS[1..].iter().for_each(|server| cluster.restart(server).unwrap());
+    health_when(&founder, "forks", "forked").await;
+    cluster.restart("relay-1").unwrap();
     let health = health_when(&founder, "forks", "forked").await;
     for server in SERVERS {
         assert_eq!(job_names(&Api::of(&cluster, server)).await, ["kept"]);

@@ -24,12 +24,12 @@ fn rescuer(cluster: &Cluster, api: &Api, server: &str) -> Api {
     api.token(String::from_utf8(token).unwrap().trim())
 }
 
-async fn back_up(cluster: &Cluster) {
+pub async fn back_up(cluster: &Cluster) {
     fs::write(cluster.dir().join("backup"), cluster.client().snapshot().await.unwrap()).unwrap();
 }
 
 /// Returns what it printed.
-fn restore(cluster: &mut Cluster) -> String {
+pub fn restore(cluster: &mut Cluster) -> String {
     let backup = cluster.dir().join("backup").display().to_string();
     let restored = run_offline(cluster, "server-1", &["--restore", &backup, "--keep-authority"]);
     assert!(restored.status.success(), "{restored:?}");
@@ -38,7 +38,7 @@ fn restore(cluster: &mut Cluster) -> String {
 }
 
 /// Waits until `node` has stored the revocation of `revoked`.
-async fn until_stored(cluster: &Cluster, node: &str, revoked: &str) {
+pub async fn until_stored(cluster: &Cluster, node: &str, revoked: &str) {
     let file = cluster.node(node).data_dir.join("tls/revoked");
     let has_it = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).contains(revoked).then_some(());
     eventually("the revocation to be stored", async || has_it(fs::read(&file).ok()?)).await;
@@ -196,7 +196,7 @@ async fn taking_a_name_voids_a_holder_that_enrolled_after_the_backup() {
 }
 
 /// A client with the token that the restore made.
-fn restorer(cluster: &Cluster, api: &Api) -> Api {
+pub fn restorer(cluster: &Cluster, api: &Api) -> Api {
     api.token(
         fs::read_to_string(cluster.node("server-1").data_dir.join("admin.token")).unwrap().trim(),
     )
@@ -275,6 +275,7 @@ async fn a_relay_that_enrolled_after_the_backup_keeps_its_name_even_while_it_is_
     until_stored(&cluster, "relay-1", "relay/last").await;
     ["relay-2", "server-1"].iter().for_each(|node| cluster.wipe(node).unwrap());
     restore(&mut cluster);
+    api.until(200, "GET /v1/jobs", "").await;
     assert!(!is_let_in(&mut cluster).await);
     retire().await;
     assert!(is_let_in(&mut cluster).await);
@@ -309,6 +310,7 @@ async fn a_host_whose_revocation_comes_back_late_ends_its_tasks() {
     restore(&mut cluster);
     ["host-1", "relay-1"].iter().for_each(|node| cluster.restart(node).unwrap());
     let admin = restorer(&cluster, &api);
+    admin.until(200, "POST /v1/cluster/resume-tokens", "").await;
     admin.until(200, "PUT /v1/jobs/web", JOB).await;
     let pid = eventually("its process", async || {
         admin.get("/v1/jobs/web").await["tasks"][0]["pid"].as_u64()

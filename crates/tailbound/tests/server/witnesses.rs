@@ -86,7 +86,9 @@ async fn a_host_keeps_its_tasks_from_a_fork_that_has_passed_the_real_log() {
     // With the relay rolled back too and the host away, nothing can tell.
     [SERVER, "relay-1"].iter().for_each(|node| put_back(&mut cluster, node, "old"));
     [SERVER, "relay-1"].iter().for_each(|node| cluster.restart(node).unwrap());
-    while api.until(200, "PUT /v1/secrets/filler", SECRET).await["index"].as_u64() < Some(real + 20) {}
+    while api.until(200, "PUT /v1/secrets/filler", SECRET).await["index"].as_u64() < Some(real + 20)
+    {
+    }
     cluster.restart("host-1").unwrap();
     health_when(&api, "hold", "agent/host-1 has seen").await;
     api.expect(503, "PUT /v1/jobs/kept", JOB).await;

@@ -292,7 +292,11 @@ impl Fleet {
                             self.send(Packet::ToRelay(relay, receipt));
                         }
                     }
-                    Up::Register(_) | Up::Summary(_) | Up::Alive(_) | Up::Probe(_) | Up::Mark(_) => {}
+                    Up::Register(_)
+                    | Up::Summary(_)
+                    | Up::Alive(_)
+                    | Up::Probe(_)
+                    | Up::Mark(_) => {}
                     Up::Beacons(beacons) => replica.history.handle_beacons(&beacons),
                     Up::Answer { .. } | Up::Calls(..) => {}
                 }

@@ -694,6 +694,20 @@ fn after_a_restore_a_stop_first_replica_waits_until_no_host_has_an_unknown_task(
 }
 
 #[test]
+fn after_a_restore_a_stop_first_replica_that_had_yet_to_start_may_have_moved_too() {
+    let mut world = serving(2, "class = 'reserved'");
+    world.accept("late v1; class = 'reserved'; replace = 'stop-first'");
+    let task = world.tasks("late")[0].id;
+    let may_have_moved = |world: &World| {
+        let told = ["h1", "h2"].map(|host| world.ledger.assignment(world.host(host)));
+        told.iter().find_map(|it| it.tasks.get(&task)).unwrap().may_have_moved
+    };
+    assert!(!may_have_moved(&world));
+    world.ledger.begin_epoch(2);
+    assert!(may_have_moved(&world));
+}
+
+#[test]
 fn a_drain_waits_for_the_successor_of_a_replica_that_was_already_stopping() {
     for is_rollout in [false, true] {
         let mut world = serving(2, "class = 'reserved'");

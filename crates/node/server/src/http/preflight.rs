@@ -225,6 +225,10 @@ impl Preflight {
             let confirmed = timeout_at(deadline, self.replica.confirmed()).await;
             confirmed.unwrap_or_else(|_| Err(Refusal::NoQuorum.into()))
         };
+        // The relays' lists normally end a restore's suspension in a moment.
+        let (mut applied, hash) = (self.replica.consensus.applied(), credentials::hash(token));
+        let resumed = applied.wait_for(|it| !it.state.0.ledger().is_suspended(&hash));
+        let _ = timeout_at(deadline.min(Instant::now() + LOCAL_PATIENCE), resumed).await;
         let (ledger, confirmed) = match self.access {
             Access::Local(_) => match confirm_by(Instant::now() + LOCAL_PATIENCE).await {
                 Ok(ledger) => (ledger, true),
@@ -256,8 +260,7 @@ impl Preflight {
         if !matches!(self.access, Access::Local(_)) {
             self.replica.check_serving_relays(&ledger)?;
         }
-        let token =
-            Some(credentials::hash(token)).filter(|it| ledger.access().tokens.contains_key(it));
+        let token = Some(hash).filter(|it| ledger.access().tokens.contains_key(it));
         Ok(Cleared { ledger: Arc::new(ledger), confirmed, caller, scope, token, deadline })
     }
 

@@ -111,8 +111,7 @@ pub async fn revoke_token(
     };
     let committed = write.simply(request, ()).await?;
     drop(turn);
-    revocations::until_stored(&replica, committed.index).await;
-    Ok(committed)
+    Ok(revocations::until_stored(&replica, committed.index).await)
 }
 
 pub async fn resume_tokens(write: Write) -> ApiResult<Json<Committed>> {

@@ -167,8 +167,7 @@ async fn remove_and_revoke(
         ApiError::unknown(format!("{node} is removed; finish with `tailbound revoke {node}`"))
     })?;
     keep_out(&replica, &node).await?;
-    revocations::until_stored(&replica, committed.index).await;
-    Ok(committed)
+    Ok(revocations::until_stored(&replica, committed.index).await)
 }
 
 /// While this server leads, revokes the servers whose removal was cut short before that.

@@ -94,7 +94,7 @@ pub async fn revoke(
     if node.role == Role::Relay && replica.is_unproved() {
         let index = replica.commit_while_held(revocations::of(&node)).await?;
         tracing::info!(target: "audit", token = write.cleared.caller, index, "revoked {node}");
-        return Ok(Json(Committed { index }));
+        return Ok(Json(Committed { index, needs_backup: false }));
     }
     replica.check_serving(&write.cleared.ledger)?;
     let request = if is_in_use(&replica, &write.cleared.ledger, &node) {
@@ -108,8 +108,7 @@ pub async fn revoke(
     let named =
         |error: ApiError| if error.error.code == "in_use" { error.at("name") } else { error };
     let committed = write.simply(request, new).await.map_err(named)?;
-    revocations::until_stored(&replica, committed.index).await;
-    Ok(committed)
+    Ok(revocations::until_stored(&replica, committed.index).await)
 }
 
 fn is_in_use(replica: &Replica, ledger: &Ledger, node: &Peer) -> bool {
@@ -142,6 +141,12 @@ pub async fn join(
         return Err(ApiError::no_quorum("this server has not caught up with the join token"));
     }
     check_revocations(&ledger, &claim)?;
+    let (takes_any_name, is_host) = (claim.basis == Basis::OpenToken, claim.role == Role::Agent);
+    if claim.basis != Basis::Renewal
+        && let Some(hold) = ledger.holds_enrolment(claim.generation.epoch, takes_any_name, is_host)
+    {
+        return Err(ApiError::no_quorum(hold));
+    }
     if claim.basis == Basis::OpenToken
         || claim.basis == Basis::BoundToken && claim.role != Role::Server
     {
@@ -207,14 +212,6 @@ async fn enrol(
                 AccessChange::Rekey { node, key }
             }
             _ if in_use => return Err(name_taken(&peer)),
-            Basis::OpenToken
-                if matches!(peer.role, Role::Relay | Role::Gateway)
-                    && ledger.has_suspended_tokens() =>
-            {
-                return Err(name_refused(format!(
-                    "the restored cluster cannot tell yet whether it has {peer}; use"
-                )));
-            }
             _ => AccessChange::Enrol { node, key },
         };
         // They go first, since a repeat of this request would take them for the new key's.
@@ -251,11 +248,9 @@ async fn enrol(
 }
 
 fn name_taken(node: &Peer) -> ApiError {
-    name_refused(format!("the cluster already has {node}; choose another --name, or use"))
-}
-
-fn name_refused(beginning: String) -> ApiError {
-    let message = beginning + " a join token made for that name";
+    let message = format!(
+        "the cluster already has {node}; choose another --name, or use a join token made for that name"
+    );
     ApiError::new(StatusCode::CONFLICT, "name_taken", message).at("names")
 }
 

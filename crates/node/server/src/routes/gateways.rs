@@ -39,6 +39,9 @@ pub async fn routes(
         .map_err(|_| forbidden("only a gateway of this cluster gets its routes".into()))?;
     let (mut watch, mut ledger) = (Watch::new(&replica, WAIT), replica.confirmed().await?);
     replica.check_serving(&ledger)?;
+    if let Some(missing) = ledger.missing_lists().filter(|_| ledger.withholds_orders()) {
+        return Err(ApiError::no_quorum(format!("the cluster was restored, and {missing}")));
+    }
     let servers = |replica: &Replica| {
         let urls = replica.consensus.members().into_iter().map(|seat| seat.member.api_address);
         [(RouteTable::SERVERS_HEADER, Vec::from_iter(urls).join(" "))]

@@ -84,6 +84,5 @@ pub async fn forget(
     Name(host): Name<HostName>,
 ) -> ApiResult<Json<Committed>> {
     let committed = write.simply(Request::Forget { host }, ()).await?;
-    crate::revocations::until_stored(&replica, committed.index).await;
-    Ok(committed)
+    Ok(crate::revocations::until_stored(&replica, committed.index).await)
 }

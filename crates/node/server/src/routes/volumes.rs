@@ -1,6 +1,8 @@
 //! Listing volumes, and operators' orders about them.
 
-use axum::{Extension, Json, response::Response};
+use std::sync::Arc;
+
+use axum::{Extension, Json, extract::State, response::Response};
 use tailbound_api::{
     self as api, Committed, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval,
     VolumeResumption, VolumeState,
@@ -11,7 +13,10 @@ use tailbound_planner::Request;
 use tailbound_wire::VolumeId;
 
 use super::write::Write;
-use crate::http::{ApiError, ApiResult, Cleared, Input, Name, Query, json_aside, paging};
+use crate::{
+    http::{ApiError, ApiResult, Cleared, Input, Name, Query, json_aside, paging},
+    replica::Replica,
+};
 
 /// The position of an entry, as `page` holds it.
 struct Position(VolumeId, HostId);
@@ -113,10 +118,14 @@ pub async fn relocate(
 }
 
 pub async fn resume(
+    State(replica): State<Arc<Replica>>,
     write: Write,
     Input(VolumeResumption { force }): Input<VolumeResumption>,
 ) -> ApiResult<Json<Committed>> {
     let force = force == Some(true);
+    for host in crate::revocations::forgotten_since_backup(&replica, &write.cleared.ledger) {
+        replica.submit(Request::Forget { host }, None, None, None, write.cleared.deadline).await?;
+    }
     write.simply(Request::ResumeVolumes { force }, force).await
 }
 

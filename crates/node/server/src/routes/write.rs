@@ -92,7 +92,8 @@ impl Write {
         request: Request,
         meaning: impl Serialize,
     ) -> ApiResult<Json<Committed>> {
-        Ok(Json(Committed { index: self.commit(request, meaning).await?.index }))
+        let index = self.commit(request, meaning).await?.index;
+        Ok(Json(Committed { index, needs_backup: false }))
     }
 }
 
