@@ -182,7 +182,7 @@ impl<S: StateMachine> Consensus<S> {
         self.0.replica.seats()
     }
 
-    /// The servers that have lost their seats to a removal which this process applied, and when that was ordered.
+    /// The servers that have lost their seats to a removal, and when that was ordered.
     pub fn departed(&self) -> Vec<(crate::Member, tailbound_model::Version)> {
         let Ok((session, _)) = self.0.replica.running() else { return Vec::new() };
         let epoch = self.0.applied.borrow().version.epoch;

@@ -19,7 +19,7 @@ use crate::{
     machine::{self, Machine},
     member::ClusterId,
     raft_types::{LogId, SnapshotMeta, StoredMembership, Vote},
-    removals::Removals,
+    removals::{Departures, Removals},
 };
 
 /// Where a new cluster's first membership stands.
@@ -155,7 +155,13 @@ pub(crate) fn image<S>(version: Version, voters: Vec<Member>, state: S) -> Image
     let voters: BTreeMap<_, _> = voters.into_iter().map(|member| (member.id(), member)).collect();
     let last_membership = StoredMembership::new(last_log_id, voters.into());
     let meta = SnapshotMeta { last_log_id, last_membership };
-    Image { epoch: version.epoch, meta, removals: Removals::default(), state }
+    Image {
+        epoch: version.epoch,
+        meta,
+        removals: Removals::default(),
+        departures: Departures::new(),
+        state,
+    }
 }
 
 fn salvage<S: StateMachine>(
@@ -185,5 +191,11 @@ fn salvage<S: StateMachine>(
         .ok_or_else(|| StorageError::Empty(path.into()))?;
     let Applied { version, state } = applied.borrow().clone();
     let meta = SnapshotMeta { last_log_id, last_membership };
-    Ok(Image { epoch: version.epoch, meta, removals: Removals::default(), state })
+    Ok(Image {
+        epoch: version.epoch,
+        meta,
+        removals: Removals::default(),
+        departures: Departures::new(),
+        state,
+    })
 }

@@ -274,6 +274,7 @@ impl RaftStateMachine<Types> for Machine {
             let bytes = next.snapshots.read(&data)?;
             let image = next.state.load(next.snapshots.path(), &bytes)?;
             (next.state, next.epoch, next.removals) = (image.state, image.epoch, image.removals);
+            next.departures = image.departures;
             if next.snapshots.current().is_none_or(|(held, _)| held != next.meta) {
                 next.snapshots.write_copy(&next.meta, &bytes)?;
             }
@@ -295,9 +296,9 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Self { state, epoch, meta, removals, snapshots, .. } = self.duplicate();
+        let Self { state, epoch, meta, removals, departures, snapshots, .. } = self.duplicate();
         spawn_blocking(move || {
-            let header = Image { epoch, meta: meta.clone(), removals, state: () };
+            let header = Image { epoch, meta: meta.clone(), removals, departures, state: () };
             Ok(Snapshot { snapshot: state.save(&snapshots, header)?, meta })
         })
         .await?

@@ -17,7 +17,7 @@ const MARK: u8 = 0;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Removals(BTreeMap<ServerId, Position>);
 
-/// The members that removals have named, each with that entry's index. No snapshot holds them.
+/// The members that removals have named, each with that entry's index.
 pub(crate) type Departures = BTreeMap<ServerId, (Member, u64)>;
 
 impl Removals {

@@ -72,7 +72,7 @@ async fn a_restore_does_not_take_the_hosts_from_one_that_was_made_after_it() {
     // It would have begun again by now.
     tokio::time::sleep(Duration::from_secs(2)).await;
     health_when(&api, "later_epoch", "5000000000001").await;
-    api.expect(503, "GET /v1/jobs", "").await;
+    assert_eq!(api.call("GET /v1/jobs", "").await.status, 503);
     let doctor = cluster.command().arg("doctor").output().unwrap();
     assert!(String::from_utf8_lossy(&doctor.stdout).contains("--after-epoch 5000000000001"));
 }

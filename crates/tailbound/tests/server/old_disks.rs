@@ -118,7 +118,7 @@ async fn a_copy_of_the_only_server_takes_no_part_even_after_the_original_has_sto
         cluster.pause(SERVERS[0]).unwrap();
         copy(&cluster.node(SERVERS[0]).data_dir, &twin.dir);
         if !original_answers {
-            twin.start(&cluster).until(200, "GET /v1/jobs", "").await;
+            health_when(&twin.start(&cluster), "leader", SERVERS[0]).await;
         }
         cluster.resume(SERVERS[0]).unwrap();
         Api::of(&cluster, SERVERS[0]).until(200, "PUT /v1/jobs/later", SERVICE).await;

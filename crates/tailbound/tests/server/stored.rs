@@ -63,7 +63,7 @@ fn serve(stored: &Path, folder: &str, first: &[&str]) -> (Child, [TcpSocket; 3],
 
 async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
     let (_server, _ports, api) = serve(stored, folder, first);
-    if first.contains(&"--restore") {
+    if !first.is_empty() {
         // No relay is left to say which tokens were revoked.
         let admin = fs::read_to_string(stored.join(folder).join("admin.token")).unwrap();
         api.token(admin.trim()).until(200, "POST /v1/cluster/resume-tokens", "").await;

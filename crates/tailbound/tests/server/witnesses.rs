@@ -55,11 +55,11 @@ async fn servers_that_are_all_on_old_disks_serve_nothing_until_one_is_recovered(
         servers.iter().for_each(|server| put_back(&mut cluster, server, "old"));
         servers.iter().for_each(|server| cluster.restart(server).unwrap());
         health_when(&api, "hold", "must hear from relay/relay-1").await;
-        api.expect(503, "PUT /v1/secrets/forked", SECRET).await;
+        assert_eq!(api.call("PUT /v1/secrets/forked", SECRET).await.status, 503);
         cluster.restart("relay-1").unwrap();
         health_when(&api, "hold", "disk is old").await;
-        api.expect(503, "PUT /v1/secrets/forked", SECRET).await;
-        api.expect(503, "GET /v1/jobs/lost", "").await;
+        assert_eq!(api.call("PUT /v1/secrets/forked", SECRET).await.status, 503);
+        assert_eq!(api.call("GET /v1/jobs/lost", "").await.status, 503);
         assert!(!cluster.command().arg("doctor").output().unwrap().status.success());
 
         servers.iter().for_each(|server| cluster.kill(server).unwrap());
@@ -91,7 +91,7 @@ async fn a_host_keeps_its_tasks_from_a_fork_that_has_passed_the_real_log() {
     }
     cluster.restart("host-1").unwrap();
     health_when(&api, "hold", "agent/host-1 has seen").await;
-    api.expect(503, "PUT /v1/jobs/kept", JOB).await;
+    assert_eq!(api.call("PUT /v1/jobs/kept", JOB).await.status, 503);
 
     // The relay has met the fork, so it must forget that.
     put_back(&mut cluster, SERVER, "whole");

@@ -18,7 +18,11 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use super::{FORMAT, sealed};
-use crate::{StateMachine, StorageError, raft_types::SnapshotMeta, removals::Removals};
+use crate::{
+    StateMachine, StorageError,
+    raft_types::SnapshotMeta,
+    removals::{Departures, Removals},
+};
 
 /// A snapshot is due when the log has grown by this, or by a share of the last snapshot if that is
 /// more. So snapshots multiply the writing by a bounded factor, and a restart has a bounded amount to replay.
@@ -35,13 +39,14 @@ pub(crate) struct Image<S> {
     pub epoch: u64,
     pub meta: SnapshotMeta,
     pub removals: Removals,
+    pub departures: Departures,
     pub state: S,
 }
 
 impl<S> Image<S> {
     pub fn map<T>(self, convert: impl FnOnce(S) -> T) -> Image<T> {
-        let Self { epoch, meta, removals, state } = self;
-        Image { epoch, meta, removals, state: convert(state) }
+        let Self { epoch, meta, removals, departures, state } = self;
+        Image { epoch, meta, removals, departures, state: convert(state) }
     }
 }
 
@@ -52,6 +57,8 @@ struct Header {
     meta: SnapshotMeta,
     #[serde(default)]
     removals: Removals,
+    #[serde(default)]
+    departures: Departures,
 }
 
 impl Header {
@@ -70,28 +77,33 @@ impl Header {
 impl Image<()> {
     /// Checks the contents of the file at `path`, and decodes all but the state.
     pub fn header(path: &Path, bytes: &[u8]) -> Result<Self, StorageError> {
-        let (Header { epoch, meta, removals }, ..) = Header::take(path, bytes)?;
-        Ok(Self { epoch, meta, removals, state: () })
+        let (Header { epoch, meta, removals, departures }, ..) = Header::take(path, bytes)?;
+        Ok(Self { epoch, meta, removals, departures, state: () })
     }
 }
 
 impl<S: StateMachine> Image<S> {
     /// Checks and decodes the contents of the file at `path`.
     pub fn decode(path: &Path, bytes: &[u8]) -> Result<Self, StorageError> {
-        let (Header { epoch, meta, removals }, format, state) = Header::take(path, bytes)?;
+        let (Header { epoch, meta, removals, departures }, format, state) =
+            Header::take(path, bytes)?;
         let state: S = match format {
             FORMAT => tailbound_codec::decode_whole(state).map_err(sealed::unreadable(path))?,
             _ => S::decode_earlier(format, state).map_err(sealed::unreadable(path))?,
         };
         state.check_version().map_err(sealed::unreadable(path))?;
-        Ok(Self { epoch, meta, removals, state })
+        Ok(Self { epoch, meta, removals, departures, state })
     }
 }
 
 impl<S: Serialize> Image<S> {
     fn encode(&self) -> Vec<u8> {
-        let header =
-            Header { epoch: self.epoch, meta: self.meta.clone(), removals: self.removals.clone() };
+        let header = Header {
+            epoch: self.epoch,
+            meta: self.meta.clone(),
+            removals: self.removals.clone(),
+            departures: self.departures.clone(),
+        };
         tailbound_codec::append(&self.state, tailbound_codec::encode(&header))
     }
 

@@ -33,6 +33,20 @@ async fn a_dead_server_is_replaced_by_a_new_one_and_stays_out() {
 }
 
 #[tokio::test]
+async fn a_server_that_loads_a_snapshot_knows_whose_removal_may_be_unfinished() {
+    let mut cluster = Cluster::of(2).await;
+    cluster.running[&0].remove(&name(1)).await.unwrap();
+    cluster.crash(1).await;
+    cluster.write("later").await;
+    cluster.running[&0].compact().await.unwrap();
+    cluster.crash(0).await;
+    cluster.start(0).await;
+    cluster.leader().await;
+    let departed = cluster.running[&0].departed().into_iter().map(|(member, _)| member.name);
+    assert_eq!(Vec::from_iter(departed), [name(1)]);
+}
+
+#[tokio::test]
 async fn a_running_cluster_shrinks_to_one_from_the_leader_down() {
     let mut cluster = Cluster::of(3).await;
     let [leader, second, last] = cluster.by_role().await;
