@@ -10,6 +10,7 @@ While it lasts the leader publishes no assignments, endpoints or routes, but its
 | Choice | Why |
 |---|---|
 | `token resume` and `volume resume` both stay | They answer two questions. The lists come in seconds with no operator, but only an operator knows that every host is back. One hold for both would keep every token suspended behind one dead host |
+| `volume resume` is refused during the hold, even with `--force` | No host has been able to report yet, so forcing it would choose folders blind |
 | A host's join token with no name waits for `volume resume` | The lists would otherwise have to name every host, and be signed and sent whole at each enrolment |
 | `volume resume` forgets the hosts that the lists call forgotten | It is the first moment at which all lists are known. Doing it unasked could void a join token that the operator had just made |
 | A revocation that no relay stored answers 200, and its command exits with 4 | It is in force, so 5xx would be untrue. If the servers' disks are then lost, no copy of it exists, and no system could bring it back |

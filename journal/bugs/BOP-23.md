@@ -23,3 +23,5 @@
 ## Still open
 
 The [known issues](../../docs/known-issues.md) list what is left.
+
+**Later.** A snapshot's header now holds that note, so any leader finishes the removal.

@@ -15,4 +15,4 @@ While a restore's tokens are suspended, a relay or gateway needs a token for its
 
 **Left.** A token with no `--name` can take the name of a relay of the second release that has not run since the upgrade, or of a host that joined after the backup and is not back yet.
 
-**Expected failure.** `tests/known-bugs/moves/bop-7-open-token-takes-a-later-hosts-name.py` shows a part of what is open.
+**Later.** [One hold after a restore](../one-hold-after-a-restore.md) replaced what is called open above.

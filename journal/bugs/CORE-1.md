@@ -53,3 +53,5 @@ with nobody, and `doctor` fails for it.
 emptied founder while it replays its own early log. In the first build a joiner adopted the id of a server that was about to change it.
 
 **Expected failure.** `tests/known-bugs/moves/core-1-old-disk-serves-alone.py` shows what is open.
+
+**Later.** [Relays and hosts became witnesses](../witnesses.md). Only a cluster with no witness of the lost writes is still affected.

@@ -19,3 +19,5 @@ A cluster that is [meant to have several servers](../server-count.md) never has 
 **Left.** In a true cluster of one, a copy cannot be told from a move if the original is down or out of reach until one of the two restarts.
 
 **Expected failure.** `tests/known-bugs/moves/core-4-copy-of-the-only-server.py` shows what is open.
+
+**Later.** [Relays and hosts became witnesses](../witnesses.md). Only a cluster with no witness of the lost writes is still affected.

@@ -14,4 +14,4 @@
 
 **Left.** After those 2 s the answer is 200 all the same, since the revocation is in force and a leaked token must not wait for a relay. The leader logs that a backup is needed. An enrolment that voids a former key does not wait.
 
-**Expected failure.** `tests/known-bugs/moves/dat-1b-restore-undoes-a-revocation.py` shows what is open.
+**Later.** [One hold after a restore](../one-hold-after-a-restore.md) replaced what is called open above.

@@ -10,4 +10,4 @@
 
 **Meanwhile.** The refusal is on the safe side. Run `host forget` again, and then `volume resume`.
 
-**Test.** `tests/known-bugs/moves/fop-4-forgotten-host-blocks-resume.py` is expected to fail.
+**Later.** [One hold after a restore](../one-hold-after-a-restore.md) replaced what is called open above.

@@ -29,4 +29,4 @@ a new admin token. The test is `no_token_of_a_backup_works_until_the_last_relay_
 
 **Still open.** The [known issues](../../docs/known-issues.md) list what is left.
 
-**Expected failure.** `tests/known-bugs/moves/k39-revoked-join-token-works-until-a-relay-connects.py` shows a part of what is open.
+**Later.** [One hold after a restore](../one-hold-after-a-restore.md) replaced what is called open above.

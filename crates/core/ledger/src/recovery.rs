@@ -155,8 +155,8 @@ impl Ledger {
         matches!(&self.recovery.lists, Lists::Awaited { suspended, .. } if !suspended.is_empty())
     }
 
-    /// Whether hosts and gateways are told nothing, since any of them may have been revoked. Either
-    /// order to go on without the lists ends that.
+    /// Whether hosts and gateways are told nothing, since any of them may have been revoked. Release 0.5
+    /// let volumes resume first, and such a cluster keeps its hosts.
     pub fn withholds_orders(&self) -> bool {
         self.has_suspended_tokens() && self.awaits_resume()
     }

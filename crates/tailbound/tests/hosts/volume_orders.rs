@@ -339,6 +339,10 @@ async fn after_a_restore_that_no_list_has_survived_tokens_and_volumes_wait_for_a
     });
     fs::write(cluster.dir().join("join-tokens/relay-1"), token.await.stdout).unwrap();
     cluster.restart("relay-1").unwrap();
+    assert!(!as_admin(&cluster, "volume resume --force").status.success());
+    let (code, said) = tailbound(&cluster, "hosts");
+    assert!(code != 0 && said.contains("tailbound token resume"), "{said}");
+    assert!(as_admin(&cluster, "token resume").status.success());
     // Only the relay is named once the host has reported through it.
     let names_it = async || {
         let refused = as_admin(&cluster, "volume resume");
@@ -347,9 +351,6 @@ async fn after_a_restore_that_no_list_has_survived_tokens_and_volumes_wait_for_a
         (said.contains("backup: relay-1") && !said.contains("these hosts")).then_some(())
     };
     eventually("the host's report", names_it).await;
-    let (code, said) = tailbound(&cluster, "hosts");
-    assert!(code != 0 && said.contains("tailbound token resume"), "{said}");
-    assert!(as_admin(&cluster, "token resume").status.success());
     assert_eq!(tailbound(&cluster, "volume resume").0, 1);
     order(&cluster, "volume resume --force");
 }

@@ -123,7 +123,15 @@ pub async fn resume(
     Input(VolumeResumption { force }): Input<VolumeResumption>,
 ) -> ApiResult<Json<Committed>> {
     let force = force == Some(true);
-    for host in crate::revocations::forgotten_since_backup(&replica, &write.cleared.ledger) {
+    let ledger = &write.cleared.ledger;
+    if let Some(missing) = ledger.missing_lists().filter(|_| ledger.withholds_orders()) {
+        let message = format!(
+            "no host can report its volumes yet, since {missing}. Bring the relays back, or run \
+             `tailbound token resume` first"
+        );
+        return Err(tailbound_ledger::Refusal::InUse(message).into());
+    }
+    for host in crate::revocations::forgotten_since_backup(&replica, ledger) {
         replica.submit(Request::Forget { host }, None, None, None, write.cleared.deadline).await?;
     }
     write.simply(Request::ResumeVolumes { force }, force).await
