@@ -36,6 +36,13 @@ pub const ADDED: &[Added] = &[
     (2, "Release", "ran_badly"),
     (3, "ClusterChange", "Write"),
     (3, "Ledger", "timeline"),
+    (3, "Release", "watch"),
+    (3, "Progress", "scores"),
+    (3, "RolloutChange", "Score"),
+    (3, "RolloutChange", "Condemn"),
+    (3, "Ties", "silent_proxies"),
+    (3, "EventKind", "ProxySilent"),
+    (3, "EventKind", "ProxyCleared"),
 ];
 
 /// The version of this program.
