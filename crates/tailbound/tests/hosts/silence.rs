@@ -126,7 +126,8 @@ async fn without_relays_and_across_a_servers_restart_every_endpoint_stays() {
             cluster.restart("server-1").unwrap();
             // It would wait for that relay.
             let node = NewRevocation { role: NodeRole::Relay, name: "relay-1".into() };
-            eventually("the revocation", async || cluster.client().revoke_node(&node).await.ok()).await;
+            eventually("the revocation", async || cluster.client().revoke_node(&node).await.ok())
+                .await;
         }
         assert_eq!(listed(&cluster, "server-1").await, before);
         sleep(Duration::from_millis(100)).await;
