@@ -180,6 +180,7 @@ impl Tasks {
                 cold,
                 origin,
                 at: 0,
+                total: 0.0,
             };
             let profile = Profile { points: vec![point], ..Profile::default() };
             let kind =
@@ -348,6 +349,7 @@ mod tests {
             sources: Vec::new(),
             roll_call: 0,
             freeze_batch: false,
+            volume_disk: None,
         }
     }
 

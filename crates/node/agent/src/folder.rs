@@ -4,15 +4,15 @@
 //! reach the data folder, and an agent whose data folder was emptied must still find its tasks.
 //!
 //! ```text
+//! cluster                      the cluster's certificate, for an agent of another user
 //! work/TASK/                   a task's working folder, which it owns
 //! private/setup                how the host was set up
 //! private/counted{,.older}     fingerprints of the latest exports of spans
 //! private/unforwarded/         exports that the collector has not taken yet
 //! private/unforwarded.lost     when each job last lost one
+//! private/sessions/            without cgroups, the session of each task
 //! private/speeds               what best-effort jobs use when they are free
 //! private/volume-disk          where the volumes' disk was mounted
-//! private/missing/VOLUME       keeps a replica from starting on half a copy of its data
-//! private/listeners-PORT       what a replica left listening at its fixed port
 //! private/learned              what the next agent could not learn again at tasks' ports
 //! private/unsent/START         measurements that a server lacks, by the agent's start
 //! private/unsent.spare-N       room for them on a full disk
@@ -25,7 +25,6 @@
 //! private/tasks/TASK/run       written by the keeper
 //! private/tasks/TASK/exit      filled in if the task outlived its keeper, or ended on a full disk
 //! private/tasks/TASK/overran   left by the keeper or its reaper if the task outlived its `timeout`
-//! private/tasks/TASK/vacated   written by the keeper when a launch with volumes has no process left
 //! private/tasks/TASK/*.spare   room for the next of each, on a full disk
 //! private/tasks/TASK/output    the FIFO behind the task's stdout and stderr
 //! private/tasks/TASK/output.stage     a FIFO for what is on its way from there to the log
@@ -230,6 +229,14 @@ impl Folder {
         self.0.join("private/setup")
     }
 
+    pub fn cluster(&self) -> PathBuf {
+        self.0.join("cluster")
+    }
+
+    pub fn sessions(&self) -> PathBuf {
+        self.0.join("private/sessions")
+    }
+
     pub fn counted(&self) -> PathBuf {
         self.0.join("private/counted")
     }
@@ -246,10 +253,6 @@ impl Folder {
 
     pub fn volume_disk(&self) -> PathBuf {
         self.0.join("private/volume-disk")
-    }
-
-    pub fn listeners(&self, port: u16) -> PathBuf {
-        self.0.join(format!("private/listeners-{port}"))
     }
 
     pub fn unsent(&self) -> PathBuf {
@@ -310,10 +313,6 @@ impl Folder {
 
     pub fn overran(&self, task: TaskId) -> PathBuf {
         self.task(task).join("overran")
-    }
-
-    pub fn vacated(&self, task: TaskId) -> PathBuf {
-        self.task(task).join("vacated")
     }
 
     pub fn output(&self, task: TaskId) -> PathBuf {

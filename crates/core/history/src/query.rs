@@ -1,0 +1,239 @@
+//! Reads windows from the files. Every server that has them gives the same answer for the same manifest.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use tailbound_feed::{ALL_BATCH, Account, Names, Stored, Sum, Tier, Window, WindowQuery, called};
+use tailbound_model::{JobId, JobKey};
+use tailbound_sketch::Which;
+
+use crate::{
+    File, Files, Manifest, Ranges, Unreadable,
+    block::Reader,
+    file::load,
+    manifest::Minute,
+    ranges::overlap,
+    rollup::{self, add},
+    sealer::STRIDE_SECONDS,
+    steps::Holes,
+};
+
+/// A range of seconds, cut into windows of one step.
+struct Grid {
+    range: Range<u64>,
+    step: u64,
+}
+
+impl Grid {
+    fn window_of(&self, second: u64) -> Range<u64> {
+        let second = second.max(self.range.start);
+        let start = second - (second - self.range.start) % self.step;
+        start..start.saturating_add(self.step).min(self.range.end)
+    }
+
+    /// Whether one window holds all of `seconds`.
+    fn fits(&self, seconds: &Range<u64>) -> bool {
+        overlap(&self.window_of(seconds.start), seconds) == seconds.end - seconds.start
+    }
+}
+
+/// A bit for each second of the minute that lies in `seconds`.
+fn bits(minute: u64, seconds: &Range<u64>) -> u64 {
+    let before =
+        |second: u64| (1 << second.saturating_sub(minute).min(Tier::Minute.length())) - 1u64;
+    before(seconds.end) & !before(seconds.start)
+}
+
+/// The period that all of a file's cells are counted in, unless they are counted as single seconds.
+type Period = Option<(u64, Tier)>;
+
+/// The files that one query reads.
+struct Reading<'a, F> {
+    grid: Grid,
+    cells: Vec<(Period, Reader<'a, F>)>,
+    holes: Vec<Reader<'a, F>>,
+    /// The seconds whose holes are all known.
+    known: Ranges,
+}
+
+impl<F: Files> Reading<'_, F> {
+    fn next_job(&self) -> Option<JobId> {
+        Reader::next_job(self.cells.iter().map(|(_, it)| it).chain(&self.holes))
+    }
+
+    fn cells(&mut self, job: JobId) -> Result<BTreeMap<(u64, Tier), Stored>, Unreadable> {
+        let mut cells = BTreeMap::<(u64, Tier), Stored>::new();
+        for (period, reader) in &mut self.cells {
+            for (second, more) in reader.take(job)?.unwrap_or_default().cells {
+                add(&mut cells, period.unwrap_or((second, Tier::Second)), more);
+            }
+        }
+        cells.retain(|(start, tier), _| overlap(&tier.seconds(*start), &self.grid.range) > 0);
+        Ok(cells)
+    }
+
+    /// Cells before `own_from` are another job's, from before a backup was restored.
+    fn windows(
+        &mut self,
+        (job, own_from): (JobId, u64),
+        which: Which,
+    ) -> Result<Vec<Window>, Unreadable> {
+        let cells = self.cells(job)?.split_off(&(own_from, Tier::Second));
+        let holes = Holes::of(&rollup::holes(&mut self.holes, job)?);
+        let (mut cells, mut windows, mut reached) = (cells.into_iter().peekable(), Vec::new(), 0);
+        loop {
+            let hole = holes.next(reached.max(self.grid.range.start).max(own_from));
+            let hole = hole.filter(|second| *second < self.grid.range.end);
+            let Some(first) =
+                cells.peek().map(|((start, _), _)| *start).into_iter().chain(hole).min()
+            else {
+                return Ok(windows);
+            };
+            let mut seconds = self.grid.window_of(first);
+            seconds.start = seconds.start.max(reached);
+            let (mut sum, mut expected) = (Sum::default(), 0u64);
+            while let Some(((start, tier), cell)) = cells.next_if(|it| it.0.0 < seconds.end) {
+                sum.add((tier == Tier::Second).then_some(start), &cell);
+                expected = expected.saturating_add(cell.expected());
+                // A rollup cannot be split, so a window that touches it takes all of it.
+                seconds = seconds.start.min(start)..seconds.end.max(tier.seconds(start).end);
+            }
+            let unreported = holes.within(&seconds);
+            let unknown: u64 = self.known.gaps(seconds.clone()).map(|it| it.end - it.start).sum();
+            let known = 1.0 - unknown as f64 / (seconds.end - seconds.start) as f64;
+            let expected = expected.saturating_add(unreported);
+            reached = seconds.end;
+            let short = unreported > 0;
+            windows.push(Window::of(seconds, (sum.finish(), which), (expected, known), short));
+        }
+    }
+}
+
+impl Manifest {
+    /// A job's windows, leaving out those in which it neither reported nor should have.
+    /// Seconds from [`Manifest::settled_until`] on have their counts so far, and no coverage.
+    pub fn windows(
+        &self,
+        query: &WindowQuery,
+        files: &impl Files,
+    ) -> Result<Vec<Window>, Unreadable> {
+        let names: Names = load(files, self.names)?;
+        let own_from = names.of_cell(query.job).map_or(0, |named| named.from);
+        self.reading(query.from..query.to, query.step, files)?
+            .windows((query.job, own_from), query.which)
+    }
+
+    /// Gives `visit` each job's requests over all of `seconds`, in order of job.
+    pub fn totals(
+        &self,
+        seconds: Range<u64>,
+        files: &impl Files,
+        mut visit: impl FnMut(JobId, Window),
+    ) -> Result<(), Unreadable> {
+        let mut reading = self.reading(seconds, u64::MAX, files)?;
+        while let Some(job) = reading.next_job() {
+            reading.windows((job, 0), Which::Requests)?.into_iter().for_each(|it| visit(job, it));
+        }
+        Ok(())
+    }
+
+    /// Every promise, or `only` those of one name, and all batch work, as far as `seconds` are kept and settled.
+    pub fn account(
+        &self,
+        seconds: Range<u64>,
+        only: Option<&JobKey>,
+        files: &impl Files,
+    ) -> Result<Account, Unreadable> {
+        let end = seconds.end.min(self.settled_until()).max(seconds.start);
+        let start = self.first_kept(&(seconds.start..end)).unwrap_or(end);
+        let names: Names = load(files, self.names)?;
+        let named = names.0.iter().filter(|(_, named)| only.is_none_or(|only| named.name == *only));
+        let mut jobs =
+            Vec::from_iter(named.flat_map(|(job, named)| [(*job, named), (called(*job), named)]));
+        jobs.sort_unstable_by_key(|(job, _)| *job);
+        let mut reading = self.reading(start..end, u64::MAX, files)?;
+        let mut account = Account { seconds: start..end, ..Account::default() };
+        let mut batch = Sum::default();
+        reading.cells(ALL_BATCH)?.values().for_each(|cell| batch.add(None, cell));
+        account.attempts = batch.finish().attempts();
+        for (job, named) in jobs {
+            for window in reading.windows((job, named.from), Which::Requests)? {
+                account.seconds.end = account.seconds.end.max(window.start + window.seconds);
+                account.services.push((job, named.clone(), window));
+            }
+        }
+        Ok(account)
+    }
+
+    /// Where the first cell that touches `seconds` begins.
+    fn first_kept(&self, seconds: &Range<u64>) -> Option<u64> {
+        let touches = |tier: Tier, start: &u64| overlap(&tier.seconds(*start), seconds) > 0;
+        let of_minute = |(&start, minute): (&u64, &Minute)| match minute.is_coarse {
+            true => Some(start).filter(|start| touches(Tier::Minute, start)),
+            false => {
+                let held =
+                    minute.parts().fold(0, |all, part| all | part.seconds) & bits(start, seconds);
+                (held != 0).then(|| start + u64::from(held.trailing_zeros()))
+            }
+        };
+        let mut hours = self.hours.iter().filter(|(start, _)| touches(Tier::Hour, start));
+        hours.find_map(|(start, hour)| match hour.is_coarse {
+            true => Some(*start),
+            false => hour.minutes.iter().find_map(of_minute),
+        })
+    }
+
+    fn reading<'a, F: Files>(
+        &self,
+        range: Range<u64>,
+        step: u64,
+        files: &'a F,
+    ) -> Result<Reading<'a, F>, Unreadable> {
+        let grid = Grid { range, step: step.max(1) };
+        let open = |(period, file)| Ok((period, Reader::open(files, file)?));
+        let cells = self.coarsest(&grid).into_iter().map(open).collect::<Result<_, _>>()?;
+        // Windows may widen to whole hours.
+        let widest = Tier::Hour.start(grid.range.start)..grid.range.end.saturating_add(3600);
+        let holes = self.holes.iter().filter(|(span, _)| overlap(span, &widest) > 0);
+        let holes = Reader::open_all(files, holes.map(|(_, file)| *file))?;
+        Ok(Reading { grid, cells, holes, known: self.known() })
+    }
+
+    /// The fewest files that have every cell of the range once, at a length that fits its window if that is kept.
+    fn coarsest(&self, grid: &Grid) -> Vec<(Period, File)> {
+        let touches = |tier: Tier, start: u64| overlap(&tier.seconds(start), &grid.range) > 0;
+        let mut all = Vec::new();
+        for (&start, hour) in self.hours.iter().filter(|(at, _)| touches(Tier::Hour, **at)) {
+            let serves = hour.rollup.is_some() && !hour.has_fresh();
+            if hour.is_coarse || serves && grid.fits(&Tier::Hour.seconds(start)) {
+                let late = hour.minutes.values().flat_map(|it| &it.fresh).map(|it| &it.file);
+                let files = hour.rollup.iter().chain(late);
+                all.extend(files.map(|file| (Some((start, Tier::Hour)), *file)));
+                continue;
+            }
+            for (&start, minute) in
+                hour.minutes.iter().filter(|(at, _)| touches(Tier::Minute, **at))
+            {
+                let serves = minute.rollup.is_some() && minute.fresh.is_empty();
+                if minute.is_coarse || serves && grid.fits(&Tier::Minute.seconds(start)) {
+                    let files = minute.rollup.iter().chain(minute.fresh.iter().map(|it| &it.file));
+                    all.extend(files.map(|file| (Some((start, Tier::Minute)), *file)));
+                } else {
+                    let asked = bits(start, &grid.range);
+                    let parts = minute.parts().filter(|part| part.seconds & asked != 0);
+                    all.extend(parts.map(|part| (None, part.file)));
+                }
+            }
+        }
+        all
+    }
+
+    fn known(&self) -> Ranges {
+        // After a step back, the coming seconds have been settled before, and will be again.
+        let (mut unknown, until) = (self.blind.clone(), self.progress.until);
+        unknown.insert(until..until + STRIDE_SECONDS);
+        let mut known = Ranges::default();
+        let settled = self.progress.settled.iter().chain(self.progress.first.map(|first| 0..first));
+        settled.flat_map(|seconds| unknown.gaps(seconds)).for_each(|seconds| known.insert(seconds));
+        known
+    }
+}
