@@ -414,7 +414,19 @@ impl Ledger {
         }
         if run.succeeded + run.failed == run.tasks {
             run.state = if run.failed == 0 { RunState::Succeeded } else { RunState::Failed };
+            let version = run.version;
             self.ended_runs.insert(task.job);
+            self.note_late_verdict(task.job, version);
+        }
+    }
+
+    /// Keeps the verdict on a version whose run has ended beside a later one's, for when it is no longer listed.
+    fn note_late_verdict(&mut self, id: JobId, version: u32) {
+        let job = &self.jobs[&id];
+        let position = job.good.iter().position(|it| it.version == version);
+        if let Some(position) = position.filter(|_| self.cluster_version() >= 3) {
+            let ran_badly = job.has_only_failed(version);
+            self.job_mut(id).good[position].ran_badly = ran_badly;
         }
     }
 

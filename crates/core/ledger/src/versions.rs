@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{JobSpec, Shape, UnixMillis};
 
-use crate::{Cause, FailedVersion, Job, Release, Rollout};
+use crate::{Cause, FailedVersion, Job, Proof, Release, Rollout};
 
 /// How many programs' good versions are kept.
 const KEPT: usize = 10;
@@ -72,7 +72,8 @@ impl Job {
 
     /// The last such version that did not run badly, to which a client rolls back.
     pub fn previous_sound_program(&self) -> Option<&Release> {
-        self.earlier_programs().find(|it| !self.ran_badly(it.version))
+        self.earlier_programs()
+            .find(|it| !self.ran_badly(it.version) && it.watch().proof != Proof::Worse)
     }
 
     /// The last good version with another template, which is put back if the present one fails its watch.

@@ -13,6 +13,7 @@ use crate::{
     Planner, Survey,
     capacity::{Start, is_same_program},
     placement::{Opening, Urgency, grant_openings, staff_version},
+    reconcile::is_to_be_undone,
 };
 
 /// A client's write.
@@ -160,6 +161,11 @@ impl Planner {
                      `tailbound promote {job}` or `tailbound rollback {job}`"
                 )));
             }
+            Request::Restart { job } if is_to_be_undone(survey, named(job)?) => {
+                return Err(Refusal::Invalid(format!(
+                    "the latest version of {job} has failed, and is being rolled back; restart it after that"
+                )));
+            }
             Request::Restart { job } => {
                 return self.new_version(survey, named(job)?.current.spec.clone(), Cause::Restart);
             }
@@ -251,6 +257,15 @@ impl Planner {
             let text = format!("{name} is a batch job; change `tasks` in its file and apply that");
             return Err(Refusal::Invalid(text));
         }
+        // The failed program must not be deployed again.
+        if let Some(good) = job.stable().filter(|_| is_to_be_undone(survey, job)) {
+            let (spec, ceiling) = scaled(job, good, count);
+            return Ok(self
+                .new_version(survey, spec, Cause::Rollback)?
+                .into_iter()
+                .chain(ceiling)
+                .collect());
+        }
         let (spec, ceiling) = scaled(job, &job.current, count);
         if spec == job.current.spec && count == job.current.replicas {
             return Ok(vec![Change::Job(JobChange::Confirm(job.id))]);
@@ -266,40 +281,35 @@ impl Planner {
         to: Option<u32>,
     ) -> Result<Vec<Change>, Refusal> {
         let target = rollback_target(job, to).map_err(Refusal::Invalid)?;
-        let has_its_count = job.current.scaled || target.spec == job.current.spec;
-        if has_its_count
-            && target.is_same_program(job.spec())
-            && !job.current.runs_otherwise_than(target)
-        {
-            return Ok(vec![Change::Job(JobChange::Confirm(job.id))]);
+        let is_running =
+            target.is_same_program(job.spec()) && !job.current.runs_otherwise_than(target);
+        match is_running {
+            // A file that only changed the count has nothing else to undo.
+            true if target.spec != job.current.spec && !job.current.scaled => {
+                self.new_version(survey, target.spec.clone(), Cause::Rollback)
+            }
+            true => Ok(vec![Change::Job(JobChange::Confirm(job.id))]),
+            false => self.return_to(survey, job, target, count_kept(job, target)),
         }
-        self.return_with_count(survey, job, target)
     }
 
-    /// A count that was set by hand since the present program came is kept, if `target` has room for it.
-    pub(crate) fn return_with_count(
+    /// Puts the program of `target` back on `count` replicas, or on its own number if those do not fit.
+    pub(crate) fn return_to(
         &mut self,
         survey: &Survey,
         job: &Job,
         target: &Release,
+        count: u32,
     ) -> Result<Vec<Change>, Refusal> {
-        if job.current.scaled {
-            let (spec, ceiling) = scaled(job, target, job.spec().shape.count());
+        if count != target.spec.shape.count() {
+            let (spec, ceiling) = scaled(job, target, count);
             if let Ok(changes) = self.new_version(survey, spec, Cause::Rollback)
                 && Transaction::new(survey.ledger).refusal_of(&changes[0]).is_none()
             {
                 return Ok(changes.into_iter().chain(ceiling).collect());
             }
         }
-        self.return_to(survey, target)
-    }
-
-    pub(crate) fn return_to(
-        &mut self,
-        survey: &Survey,
-        release: &Release,
-    ) -> Result<Vec<Change>, Refusal> {
-        self.new_version(survey, release.spec.clone(), Cause::Rollback)
+        self.new_version(survey, target.spec.clone(), Cause::Rollback)
     }
 
     fn new_version(
@@ -461,6 +471,19 @@ fn within_quota(
     }
 }
 
+/// The count that a rollback to `target` leaves. It is the job's own, unless a file lowered that for a
+/// canary that was never promoted, for larger replicas or for a lower rate.
+pub(crate) fn count_kept(job: &Job, target: &Release) -> u32 {
+    let [now, then] = [job.spec(), &target.spec];
+    let rate = |spec: &JobSpec| spec.template.promise.as_ref().map(|it| it.rate);
+    let is_too_few = job.canary.is_some() || now.cpu > then.cpu || rate(now) < rate(then);
+    match now.shape {
+        Shape::Batch { .. } => then.shape.count(),
+        _ if is_too_few && !job.current.scaled => now.shape.count().max(then.shape.count()),
+        _ => now.shape.count(),
+    }
+}
+
 /// The spec of `release` with `count` replicas, and the change that remembers its `max_replicas` if that hides it.
 fn scaled(job: &Job, release: &Release, count: u32) -> (Arc<JobSpec>, Option<Change>) {
     let given = match release.spec.shape {
@@ -494,7 +517,9 @@ fn rollback_target(job: &Job, to: Option<u32>) -> Result<&Release, String> {
         job.current.runs_otherwise_than(it)
             || job.cause() == Some(Cause::Submit) && job.current.spec != it.spec
     };
-    let owed = job.stable().filter(|_| job.rollout == Rollout::Failed).filter(is_deploy_over);
+    let is_unfinished = job.rollout == Rollout::Failed
+        || job.rollout == Rollout::Rolling && job.cause() == Some(Cause::Submit);
+    let owed = job.stable().filter(|_| is_unfinished).filter(is_deploy_over);
     let previous = owed.or(job.previous_sound_program());
     if let Some((failed, restored)) = job.rolled_back_failure() {
         let further = previous.map_or("There is no earlier good version".into(), |it| {

@@ -344,7 +344,12 @@ impl Ledger {
         if job.stopped || before.spec.shape.is_batch() != to_batch {
             job.good.clear();
         } else if good {
-            job.keep_as_good(Release { ran_badly, ..before }, cluster_version);
+            // A restart that fails says no more of its program than a further run would.
+            let is_sound = |it: &Release| !job.ran_badly(it.version);
+            let has_run_well = job.good_version_of(&before.spec).is_some_and(is_sound);
+            if !(ran_badly && has_run_well && cluster_version >= 3) {
+                job.keep_as_good(Release { ran_badly, ..before }, cluster_version);
+            }
         } else if cause == Cause::Rollback {
             job.note_rollback(&before.spec);
         }
@@ -377,7 +382,6 @@ impl Ledger {
         });
         cause != Cause::Rollback
             && job.canary.is_none()
-            && job.current.watch().proof != Proof::Worse
             && (job.rollout == Rollout::Complete
                 || is_up && displaces_nothing
                 || only_has_fewer && self.cluster_version() >= 2
@@ -474,16 +478,18 @@ impl Ledger {
             return Err(Conflict::Job);
         }
         let job = self.job_mut(id);
-        let bytes_before = job.spec_bytes();
-        job.drop_template();
-        job.current.watch = Some(Arc::new(Watch { proof: Proof::Worse, ..Watch::default() }));
+        // It stays the version to put back if a later one fails, for the same reason that it runs on.
+        let template = job.spec().template.clone();
+        for release in job.good.iter_mut().chain([&mut job.current]) {
+            if release.spec.template == template {
+                release.watch = Some(Arc::new(Watch { proof: Proof::Worse, ..Watch::default() }));
+            }
+        }
         job.failed_version =
             Some(Box::new(FailedVersion { version, reason: bounded(reason).into() }));
         job.edit_note(|note| note.failure = Some(bounded(reason).into()));
         let event = Event::new(EventKind::RolloutFailed).job(job.name());
         self.record(event.because(&*format!("version {version}: {reason}")));
-        self.recount_spec_bytes(id, bytes_before);
-        self.recount_claim(id);
         Ok(())
     }
 

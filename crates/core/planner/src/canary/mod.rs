@@ -8,8 +8,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 pub(crate) use places::places_kept;
 use tailbound_ledger::{
-    CanaryEvidence, Change, Comparison, Intent, Job, JobChange, Refusal, Release, Rollout, Served,
-    Task, Transaction,
+    CanaryEvidence, Cause, Change, Comparison, Intent, Job, JobChange, Refusal, Release, Rollout,
+    Served, Task, Transaction,
 };
 use tailbound_model::{JobSpec, Quantile, counted, grouped};
 use tailbound_wire::{Doubt, Totals};
@@ -315,16 +315,24 @@ pub(crate) fn check_no_downgrade(
     job: &Job,
     declare: &Change,
 ) -> Result<(), Refusal> {
-    if job.stopped || job.canary.is_some() || job.rollout != Rollout::Rolling {
+    let is_stuck = job.rollout == Rollout::Failed && job.cause() == Some(Cause::Rollback);
+    if job.stopped || job.canary.is_some() || job.rollout != Rollout::Rolling && !is_stuck {
         return Ok(());
     }
     let mut trial = Transaction::new(survey.ledger);
     let next = trial.push(declare.clone()).ok().and(trial.ledger().job(job.id));
     let Some((next, old)) = next.and_then(|it| Some((it, it.baseline()?))) else { return Ok(()) };
     let started = survey.ledger.tasks_of(job).map(|(task, _)| task);
-    let (kept, newer): (Vec<_>, Vec<_>) =
-        started.filter(|it| it.intent == Intent::Run).partition(|it| next.is_stable(it));
+    let started = started.filter(|it| it.intent == Intent::Run && (!is_stuck || it.was_ready()));
+    let (kept, newer): (Vec<_>, Vec<_>) = started.partition(|it| next.is_stable(it));
     let kept = BTreeSet::from_iter(kept.iter().map(|it| it.index));
+    if is_stuck && newer.iter().any(|it| !kept.contains(&it.index)) {
+        return Err(Refusal::Invalid(format!(
+            "canary: the rollback of {} has failed, so a canary would replace the replicas that still \
+             serve; first apply their file, or remove `canary` for this deploy",
+            job.name()
+        )));
+    }
     let would_go_back =
         |it: &&Task| next.is_held(it.index) && !kept.contains(&it.index) && !job.has_given_up(it);
     match newer.iter().any(would_go_back) {

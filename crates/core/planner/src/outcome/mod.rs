@@ -38,11 +38,17 @@ pub enum Fate {
 }
 
 impl Awaited {
-    /// The latest work of one of the job's versions.
+    /// The latest work of one of the job's versions. Another version's run is no part of it.
     pub fn of_version(job: &Job, version: u32) -> Self {
         let runs = job.runs();
-        let last = runs.iter().rfind(|run| run.version == version);
-        last.map_or(Self::Version(version), |run| Self::Overlapping(run.id))
+        let mut spells = runs.chunk_by(|_, next| next.overlaps);
+        let spell = spells.rfind(|runs| runs.iter().any(|run| run.version == version));
+        let spell = spell.unwrap_or_default();
+        match Vec::from_iter(spell.iter().filter(|run| run.version == version))[..] {
+            [] => Self::Version(version),
+            [only] if spell.len() > 1 => Self::Run(only.id),
+            [.., last] => Self::Overlapping(last.id),
+        }
     }
 
     /// The runs that overlap with run `id`, under the last of them, which is listed for longest.
@@ -56,7 +62,10 @@ impl Awaited {
         let undone = job
             .undone_version()
             .filter(|_| !job.spec().shape.is_batch() && job.rollout != Rollout::Failed);
-        Self::of_version(job, undone.unwrap_or(job.current.version))
+        match Self::of_version(job, undone.unwrap_or(job.current.version)) {
+            Self::Run(id) => Self::Overlapping(id),
+            other => other,
+        }
     }
 }
 

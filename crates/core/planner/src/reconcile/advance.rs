@@ -5,7 +5,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tailbound_ledger::{
-    Change, Intent, Outgoing, Reason, Replacement, Rollout, RolloutChange, Stage, Step, Transaction,
+    Cause, Change, Intent, Outgoing, Reason, Replacement, Rollout, RolloutChange, Stage, Step,
+    Transaction,
 };
 
 use super::{
@@ -29,6 +30,8 @@ struct Allowance {
     may_make_way: bool,
     all_proven: bool,
     is_rolled_out: bool,
+    /// Whether every place has a proven replica, but for those that a rollback adds.
+    is_put_back: bool,
     /// Places that a proven replica serves from a host that it has to leave.
     lingering: BTreeSet<u32>,
     queued: BTreeSet<u32>,
@@ -106,6 +109,11 @@ impl Roster<'_> {
             (Reason::ScaledDown, _) => Some(Step::Retire),
             // Its host missed the rollout, which is past failing, so no proof would undo it.
             (Reason::Outdated, _) if allowance.is_rolled_out => Some(Step::Retire),
+            (Reason::Outdated, _)
+                if self.is_given_up(survey, task.index) && allowance.is_put_back =>
+            {
+                Some(Step::Retire)
+            }
             (_, None) => (allowance.all_proven || is_useless).then_some(Step::Retire),
             (Reason::Outdated, Some(None)) if allowance.lingering.contains(&task.index) => {
                 Some(Step::Retire)
@@ -150,6 +158,10 @@ impl Roster<'_> {
             may_make_way: are_proven && !self.awaits_an_end(survey),
             all_proven: are_proven && self.holders.iter().all(Option::is_some),
             is_rolled_out: self.job.rollout == Rollout::Complete && self.is_staffed(),
+            is_put_back: self.job.cause() == Some(Cause::Rollback)
+                && (0..).zip(&self.holders).all(|(index, holder)| {
+                    self.is_added(index) || holder.is_some_and(|it| self.is_proven(survey, &it))
+                }),
             lingering: lingering.map(|it| it.task.index).collect(),
             queued: self.job.queue().map(|it| it.index).collect(),
             fallbacks: fallbacks.map(|(it, _)| it.task.index).collect(),

@@ -41,6 +41,7 @@ use crate::{Fleet, Planner, Survey, measured::Replica};
 pub(crate) use agenda::Agenda;
 use agenda::Pace;
 pub(crate) use habits::SeenHabits;
+pub(crate) use rollout::is_to_be_undone;
 use roster::Roster;
 
 /// A version that has yet to be shown to keep its promise is visited each second for this long.

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     CanaryState, Planner, Survey,
+    admit::count_kept,
     measured::Replica,
     placement::{Opening, Urgency, grant_openings},
 };
@@ -69,13 +70,7 @@ impl Planner {
     ) -> Option<String> {
         let job = roster.job;
         let good = job.stable()?;
-        // An added replica that cannot start would hold up the rollback. Beside a canary, it runs the old program.
-        let is_raised = job.spec().shape.count() > good.spec.shape.count();
-        let returned = match is_raised && job.baseline().is_none() {
-            true => self.return_to(survey, good),
-            false => self.return_with_count(survey, job, good),
-        };
-        let refusal = match returned {
+        let refusal = match self.return_to(survey, job, good, count_kept(job, good)) {
             Ok(changes) => match changes.first().and_then(|it| transaction.refusal_of(it)) {
                 // Drafted all the same, it would be the job's only step at every visit.
                 Some(refusal) => refusal,
@@ -121,6 +116,7 @@ impl Planner {
             roster.filled().chain(roster.lingering()).filter(|Replica { task, .. }| {
                 task.intent == Intent::Run
                     && !job.is_held(task.index)
+                    && !roster.is_added(task.index)
                     && (all || task.assigned_index >= job.declared_index)
             });
         // Canaries that have lent their places run on, and can fail meanwhile.
@@ -203,7 +199,7 @@ fn has_a_way_back(survey: &Survey, job: &Job) -> bool {
     })
 }
 
-pub(super) fn is_to_be_undone(survey: &Survey, job: &Job) -> bool {
+pub(crate) fn is_to_be_undone(survey: &Survey, job: &Job) -> bool {
     job.rollout == Rollout::Failed && has_a_way_back(survey, job)
 }
 

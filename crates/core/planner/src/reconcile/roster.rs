@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Bar, Job, Reason, Rollout, StandIns, Standing};
+use tailbound_ledger::{Bar, Cause, Intent, Job, Reason, Rollout, StandIns, Standing};
 use tailbound_model::Class;
 use tailbound_wire::Phase;
 
+use super::verdict::deadline;
 use crate::{Survey, measured::Replica, trial::Evidence};
 
 /// A host that declines a replica for this long is given up on.
@@ -163,6 +164,23 @@ impl<'a> Roster<'a> {
 
     pub(super) fn is_staffed(&self) -> bool {
         self.holders.iter().all(|holder| holder.is_some_and(|holder| holder.is_ready()))
+    }
+
+    /// Whether the program that is being put back never had this place. It must not hold up the rollback.
+    pub(super) fn is_added(&self, index: u32) -> bool {
+        let job = self.job;
+        job.rollout != Rollout::Complete
+            && job.cause() == Some(Cause::Rollback)
+            && job.stable().is_some_and(|it| index >= it.replicas)
+    }
+
+    /// Whether that place has had its time to get a replica, and has none that works.
+    pub(super) fn is_given_up(&self, survey: &Survey, index: u32) -> bool {
+        let holder = self.holders.get(index as usize).copied().flatten();
+        self.is_added(index)
+            && (holder.is_some_and(|it| survey.ledger.cannot_stay_up(it.task))
+                || survey.since(self.job.declared) > deadline(self.job)
+                    && holder.is_none_or(|it| !it.is_ready() && it.task.intent == Intent::Run))
     }
 
     /// Whether every place has a ready replica, and no other replica runs on a reachable host.

@@ -138,7 +138,11 @@ impl Roster<'_> {
 impl<'a> Survey<'a> {
     /// What the job's program has yet to show, as a clause, if it has a promise and is not proved.
     pub fn unproved(&self, job: &'a Job) -> Option<String> {
-        job.current.watch().proof.eq(&Proof::Unproved).then_some(())?;
+        match job.current.watch().proof {
+            Proof::Unproved => {}
+            Proof::Worse => return Some("its program has failed its trial".into()),
+            Proof::Proved | Proof::Unjudged => return None,
+        }
         let (evidence, needed) =
             (Roster::new(self, job).evidence, requests_needed(quantile_of(job)?));
         evidence.watch.proof.eq(&Proof::Unproved).then_some(())?;

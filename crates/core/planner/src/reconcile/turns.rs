@@ -52,7 +52,10 @@ impl Roster<'_> {
         let (mut down, mut under_way, mut vacant) = (0, 0, 0);
         for (index, holder) in (0..).zip(&self.holders) {
             let is_up = |it: Replica| is_heard(survey, &it) && self.is_proven(survey, &it);
-            if !served.contains(&index) && !holder.is_some_and(is_up) {
+            if !served.contains(&index)
+                && !holder.is_some_and(is_up)
+                && !self.is_given_up(survey, index)
+            {
                 down += 1;
                 let is_coming = holder.is_some() || !self.job.class().is_committed();
                 under_way += usize::from(is_coming && !occupied.contains(&index));

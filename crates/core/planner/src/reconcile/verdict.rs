@@ -128,11 +128,14 @@ impl Roster<'_> {
     /// Whether it is whole, and every replica has outlived a crash at start-up, and has done as well
     /// as any that it replaces.
     pub(super) fn is_rolled_out(&self, survey: &Survey) -> bool {
+        let is_done = |holder: &Replica| match self.bar {
+            Some(_) if is_new_program(self.job) => self.is_proven(survey, holder),
+            _ => self.stays_ready(survey, holder) && !self.serves_nobody(survey, holder),
+        };
         self.job.canary.is_none()
-            && self.is_whole()
-            && self.filled().all(|holder| match self.bar {
-                Some(_) if is_new_program(self.job) => self.is_proven(survey, holder),
-                _ => self.stays_ready(survey, holder) && !self.serves_nobody(survey, holder),
+            && self.outgoing().next().is_none()
+            && (0..).zip(&self.holders).all(|(index, holder)| {
+                holder.as_ref().is_some_and(is_done) || self.is_given_up(survey, index)
             })
     }
 

@@ -50,7 +50,9 @@ impl Evidence {
         let is_replacing = !old.is_empty()
             || job.rollout == Rollout::Rolling && job.stable().is_some()
             || survey.ledger.replacements(job).next().is_some();
-        let is_judged = is_replacing || watch.proof == Proof::Unproved;
+        // With nothing in the log, an outage of the old replicas cannot be told from their past.
+        let is_fair = survey.ledger.cluster_version() >= 3 || bar != Some(Bar::Breached);
+        let is_judged = is_fair && (is_replacing || watch.proof == Proof::Unproved);
         let Some(quantile) = quantile.filter(|_| is_judged && job.rollout != Rollout::RollingBack)
         else {
             return evidence;

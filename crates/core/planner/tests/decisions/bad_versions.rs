@@ -111,7 +111,7 @@ fn a_moment_of_readiness_does_not_make_a_version_the_last_good_one() {
     scale(&mut world, 2);
     world.programs.insert("v2", Program { starts: false, ..IDLE });
     world.run(10);
-    assert_eq!(programs(&world), ["v1"]);
+    assert_eq!(programs(&world), ["v1"; 2]);
 }
 
 #[test]
@@ -335,9 +335,10 @@ fn a_scale_or_restart_just_after_a_rollout_keeps_the_way_back() {
         world.request(request);
         world.run(8);
         assert_eq!(world.job("web").rollout, Rollout::Complete);
+        let count = world.job("web").current.replicas as usize;
         world.programs.insert("v2", Program { starts: false, ..IDLE });
         world.run(40);
-        assert_eq!(programs(&world), ["v1"; 2]);
+        assert_eq!(programs(&world), vec!["v1"; count]);
     }
 }
 
@@ -501,9 +502,10 @@ fn a_failed_scale_or_restart_undoes_the_deploy_only_if_its_own_replicas_fail_too
         let job = world.job("web");
         assert!(job.failure_of(3).is_some());
         assert_eq!(job.spec().template.command, ["v2"]);
+        let count = job.current.replicas as usize;
         world.programs.insert("v2", Program { starts: false, ..IDLE });
         world.run(45);
-        assert_eq!(programs(&world), ["v1"; 2]);
+        assert_eq!(programs(&world), vec!["v1"; count]);
     }
 }
 
@@ -597,8 +599,7 @@ fn a_scale_that_fails_or_hangs_shields_no_deploy_whose_spells_of_work_end_in_cra
             let added = newest(&world);
             tell(&mut world, &added, false, restarts);
             exit_twice(&mut world, &own[..exiting], crashes);
-            let count = if left == "v1" { 2 } else { 3 };
-            assert_eq!(programs(&world), vec![left; count], "{restarts}, {exiting}, {crashes}");
+            assert_eq!(programs(&world), [left; 3], "{restarts}, {exiting}, {crashes}");
         }
     }
 }

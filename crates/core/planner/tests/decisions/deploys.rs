@@ -174,7 +174,7 @@ fn best_effort_replicas_roll_too_even_with_no_memory_to_spare() {
 
 #[test]
 fn a_bad_version_is_undone_even_if_it_is_resized_or_scaled_meanwhile() {
-    for change in ["replicas = 2; cpu = 0.5", "replicas = 1"] {
+    for (change, count) in [("replicas = 2; cpu = 0.5", 2), ("replicas = 1", 1)] {
         let mut world = World::new(4, 4.0);
         world.programs.insert("bad", Program { starts: false, ..IDLE });
         world.accept("web v1; promise; replicas = 2");
@@ -182,7 +182,7 @@ fn a_bad_version_is_undone_even_if_it_is_resized_or_scaled_meanwhile() {
         world.accept("web bad; promise; replicas = 2");
         world.accept(&format!("web bad; promise; {change}"));
         world.run(5);
-        assert_eq!(programs(&world), ["v1"; 2], "{change}");
+        assert_eq!(programs(&world), vec!["v1"; count], "{change}");
     }
 }
 

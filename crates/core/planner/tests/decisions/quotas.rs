@@ -105,7 +105,7 @@ fn replicas_can_be_split_within_the_quota() {
 fn a_rollout_to_a_smaller_version_keeps_the_room_to_go_back() {
     let mut world = at_quota();
     world.programs.insert("bad", Program { starts: false, ..IDLE });
-    world.accept(&reserved("db bad", 1, 1));
+    world.accept(&reserved("db bad", 3, 1));
     world.over_quota(submit(&reserved("api v1", 1, 1)));
     world.run(60);
     assert_eq!((world.job("pay/db").current.version, world.ready("pay/db").len()), (3, 3));
@@ -337,10 +337,10 @@ fn a_full_queue_refuses_a_service_only_the_replicas_that_it_would_queue() {
 
 #[test]
 fn a_rollback_after_a_finished_version_cannot_pass_the_queues_limit() {
-    for count in ["tasks", "replicas"] {
+    for (count, later) in [("tasks", 1), ("replicas", 10)] {
         let mut world = World::new(2, 8.0);
         world.set_team("pay", &[Setting::MaxQueued(Some(10))]);
-        for version in [format!("v1; {count} = 10"), format!("v2; {count} = 1")] {
+        for version in [format!("v1; {count} = 10"), format!("v2; {count} = {later}")] {
             world.accept(&format!("db {version}; team = 'pay'"));
             world.run(120);
         }

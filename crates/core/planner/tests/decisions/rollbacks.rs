@@ -1,6 +1,6 @@
 //! A rollback goes to the last good version of another program, whatever came between.
 
-use tailbound_ledger::{AccessChange, Change, Command, Outcome, Rollout, RolloutChange};
+use tailbound_ledger::{AccessChange, Cause, Change, Command, Outcome, Rollout, RolloutChange};
 use tailbound_model::Secret;
 use tailbound_planner::{Awaited, Request};
 
@@ -49,8 +49,11 @@ fn any_mix_of_scales_restarts_and_failed_versions_is_passed_over() {
                 world.request(step.clone());
                 world.run(pause);
             }
-            // A version that has not failed yet is itself what the rollback undoes.
-            if world.job("web").spec().template.command == ["broken"] {
+            // A file that has yet to roll out or fail is itself what the rollback undoes.
+            let job = world.job("web");
+            if (job.rollout, job.cause()) == (Rollout::Rolling, Some(Cause::Submit))
+                || job.spec().template.command == ["broken"]
+            {
                 assert!(roll_back(&mut world));
                 assert_eq!(runs(&world), "v2");
             }
@@ -89,8 +92,8 @@ fn repeated_rollbacks_go_further_back_and_never_to_a_program_that_was_rolled_bac
 }
 
 #[test]
-fn the_files_count_is_undone_and_a_later_scale_is_kept_if_it_fits() {
-    for (scale, memory, count) in [(None, 1, 2), (Some(3), 1, 3), (Some(5), 3, 2)] {
+fn a_rollback_leaves_the_count_alone_if_it_fits() {
+    for (scale, memory, count) in [(None, 1, 1), (Some(3), 1, 3), (Some(5), 3, 2)] {
         let mut world =
             serving(2, &format!("class = 'reserved'; replicas = 2; memory = '{memory}GiB'"));
         world.accept("web v2; class = 'reserved'; memory = '1GiB'");
@@ -362,22 +365,156 @@ fn files_that_keep_the_replicas_do_not_end_the_watch_of_a_new_program() {
 
 #[test]
 fn an_automatic_rollback_does_not_depend_on_a_replica_that_failed_its_scale() {
-    let mut world = serving(1, "class = 'reserved'; replicas = 3");
-    world.accept("web v2; class = 'reserved'; replicas = 3");
-    let is_complete = |world: &World| world.job("web").rollout == Rollout::Complete;
-    world.run_until(120, is_complete);
-    assert!(matches!(world.request(scale(4)), Outcome::Accepted(_)));
-    world.programs.insert("v2", Program { starts: false, ..IDLE });
-    world.run(150);
-    assert_eq!(programs(&world), ["v1"; 3]);
-    assert!(is_complete(&world));
-    assert_eq!(world.ready("web").len(), 3);
-    assert!(!roll_back(&mut world));
+    for (class, restarts) in [("class = 'reserved'", 3), ("class = 'reserved'", 0), ("cpu = 1", 3)]
+    {
+        let mut world = serving(1, &format!("{class}; replicas = 3"));
+        world.accept(&format!("web v2; {class}; replicas = 3"));
+        let is_complete = |world: &World| world.job("web").rollout == Rollout::Complete;
+        world.run_until(120, is_complete);
+        assert!(matches!(world.request(scale(4)), Outcome::Accepted(_)));
+        world.programs.extend([("v1", TOLD), ("v2", Program { starts: false, ..IDLE })]);
+        // No program can start in the fourth place.
+        for _ in 0..150 {
+            for (task, program) in world.tasks("web").iter().zip(programs(&world)) {
+                if program == "v1" && !task.is_stopping() {
+                    tell(
+                        &mut world,
+                        task,
+                        task.index < 3,
+                        if task.index < 3 { 0 } else { restarts },
+                    );
+                }
+            }
+            world.run(1);
+        }
+        assert_eq!(programs(&world), ["v1"; 4], "{class}, {restarts}");
+        assert!(is_complete(&world));
+        assert_eq!(world.ready("web").len(), 3);
+        assert!(!roll_back(&mut world));
+    }
 }
 
 #[test]
-fn an_automatic_rollback_keeps_only_a_lowered_count() {
-    for (memory, scaled, count) in [(1, 5, 2), (1, 1, 1), (3, 5, 2)] {
+fn a_file_that_traded_its_count_for_size_or_rate_is_undone_whole() {
+    let promise = |rate| format!("promise = 'p99 under 25 ms at {rate} rps'");
+    for (file, count) in [(promise(300), 1), (promise(100), 3), (promise(300) + "; cpu = 3", 3)] {
+        let mut world = serving(4, &format!("{}; replicas = 3", promise(300)));
+        world.programs.insert("broken", Program { starts: false, ..IDLE });
+        world.accept(&format!("web broken; {file}"));
+        world.run(30);
+        assert_eq!(programs(&world), vec!["v1"; count], "{file}");
+    }
+}
+
+#[test]
+fn a_rollback_while_a_file_that_only_adds_replicas_is_unfinished_undoes_that_file() {
+    let mut world = serving(2, "replicas = 2");
+    world.accept("web v2; replicas = 2");
+    world.run(80);
+    world.programs.insert("v2", TOLD);
+    world.accept("web v2; replicas = 3");
+    world.run(20);
+    assert!(roll_back(&mut world));
+    assert_eq!(programs(&world), ["v2"; 2]);
+}
+
+#[test]
+fn a_scale_or_restart_just_before_an_automatic_rollback_does_not_deploy_the_failed_program() {
+    let mut world = serving(2, "replicas = 2");
+    world.programs.insert("broken", Program { starts: false, ..IDLE });
+    world.accept("web broken; replicas = 2");
+    world.run_until(20, |world| world.job("web").rollout == Rollout::Failed);
+    let restart = world.request(Request::Restart { job: "web".parse().unwrap() });
+    assert!(matches!(restart, Outcome::Refused(_)));
+    world.request(scale(3));
+    assert_eq!(world.job("web").spec().template.command, ["v1"]);
+    world.run(20);
+    assert_eq!(programs(&world), ["v1"; 3]);
+}
+
+#[test]
+fn a_canary_is_refused_while_only_a_version_that_was_rolled_back_serves() {
+    let mut world = serving(2, "replicas = 1");
+    world.accept("web v2");
+    world.run(80);
+    world.programs.insert("v1", Program { starts: false, ..IDLE });
+    assert!(roll_back(&mut world));
+    let canary = || submit("web v3; canary = {}");
+    assert!(matches!(world.request(canary()), Outcome::Refused(_)));
+    world.accept("web v2");
+    world.run(20);
+    assert!(matches!(world.request(canary()), Outcome::Accepted(_)));
+    world.run(20);
+    assert!(programs(&world).contains(&"v2".into()));
+}
+
+#[test]
+fn a_failed_restart_of_a_batch_job_does_not_make_a_rollback_pass_over_its_program() {
+    let mut world = crate::pipelines::world();
+    let file = |program| submit(&format!("web {program}; tasks = 1; retries = 0"));
+    let restart = Request::Restart { job: "web".parse().unwrap() };
+    for (request, succeeds) in
+        [(file("ok"), true), (file("b"), true), (restart, false), (file("bad"), false)]
+    {
+        world.programs.insert("b", Program { exit: Some(succeeds), ..IDLE });
+        world.request(request);
+        world.run(3);
+    }
+    assert!(roll_back(&mut world));
+    assert_eq!(world.job("web").spec().template.command, ["b"]);
+}
+
+#[test]
+fn random_changes_leave_the_program_and_the_count_that_a_small_model_says() {
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+    for seed in 0..24 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let class = ["promise", "class = 'reserved'", "cpu = 1"][seed as usize % 3];
+        let mut world = World::new(4, 8.0);
+        world.programs.insert("broken", Program { starts: false, ..IDLE });
+        world.accept(&format!("web v0; {class}"));
+        world.run(10);
+        // The programs that have rolled out, with the present one last.
+        let (mut good, mut count, mut was_undone) = (vec!["v0".to_owned()], 1, false);
+        for step in 1..=10 {
+            let [asked, next] = [(); 2].map(|()| random.random_range(1..=4));
+            match random.random_range(0..5) {
+                0 => {
+                    good.push(format!("v{step}"));
+                    world.accept(&format!("web v{step}; {class}; replicas = {asked}"));
+                    (count, was_undone) = (asked, false);
+                }
+                1 => {
+                    world.request(scale(asked));
+                    (count, was_undone) = (asked, was_undone && count == asked);
+                }
+                kind @ (2 | 3) => {
+                    world.accept(&format!("web broken; {class}; replicas = {asked}"));
+                    (count, was_undone) = (asked, true);
+                    if kind == 3 {
+                        world.request(scale(next));
+                        count = next;
+                    }
+                }
+                _ => {
+                    assert_eq!(
+                        roll_back(&mut world),
+                        !was_undone && good.len() > 1,
+                        "{seed}, {step}"
+                    );
+                    good.pop_if(|it| !was_undone && it != "v0");
+                }
+            }
+            world.run(70);
+            let expected = vec![good[good.len() - 1].clone(); count as usize];
+            assert_eq!(programs(&world), expected, "{seed}, {step}");
+        }
+    }
+}
+
+#[test]
+fn an_automatic_rollback_leaves_the_count_alone_if_it_fits() {
+    for (memory, scaled, count) in [(1, 5, 5), (1, 1, 1), (3, 5, 2)] {
         let fields = "class = 'reserved'; replace = 'start-first'; replicas = 2";
         let mut world = serving(2, &format!("{fields}; memory = '{memory}GiB'"));
         world.programs.insert("broken", Program { starts: false, ..IDLE });

@@ -194,6 +194,14 @@ fn a_version_with_volumes_that_fails_its_trial_is_only_marked() {
     assert!(matches!(fate(&world, 2), Fate::Failed(it) if it.contains("tailbound rollback web")));
     assert_eq!(programs(&world), ["v2"]);
     world.programs.insert("broken", Program { starts: false, ..IDLE });
+    for request in ["web broken; promise; volumes = ['data']"; 2].map(crate::world::submit) {
+        world.request(request);
+        world.run(30);
+        assert_eq!(programs(&world), ["v2"]);
+    }
+    world.programs.insert("v3", HEALTHY);
+    world.accept("web v3; promise; volumes = ['data']");
+    world.run(30);
     world.request(Request::Rollback { job: "web".parse().unwrap(), to: None });
     world.run(20);
     assert_eq!(programs(&world), ["v1"]);

@@ -465,9 +465,9 @@ fn unused_takes_a_replica_that_was_scaled_away_before_its_job_stopped() {
 fn unused_spares_the_replicas_of_a_version_that_was_rolled_back() {
     let (mut world, _) = on_h1();
     world.run(90);
-    world.accept("db v2; volumes = ['data']; replicas = 3");
+    world.accept(&format!("{DB}; replicas = 3"));
     world.run(5);
-    accepted(world.request(Request::Rollback { job: "db".parse().unwrap(), to: None }));
+    accepted(world.request(Request::Rollback { job: "db".parse().unwrap(), to: Some(1) }));
     world.run(30);
     assert_eq!((world.tasks("db").len(), volumes(&world).len()), (1, 3));
     refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
