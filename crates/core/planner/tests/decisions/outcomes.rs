@@ -355,3 +355,31 @@ fn a_stop_remembers_any_task_that_was_given_up_for_as_long_as_its_host_stays_los
         }
     }
 }
+
+#[test]
+fn a_versions_outcome_leaves_out_an_overlapping_run_of_another() {
+    let mut world = world();
+    for program in ["monday", "ok"] {
+        run(&mut world, &format!("a {program}; tasks = 1; retries = 0"), &[]);
+    }
+    world.programs.insert("monday", Program { exit: Some(false), ..IDLE });
+    world.run(3);
+    let of = |version| fate(&world, "a", Awaited::of_version(world.job("a"), version));
+    assert_fate(of(1), Failed, "1 failed");
+    assert_fate(of(2), Done, "1 of 1 succeeded");
+    assert_fate(fate(&world, "a", Awaited::latest(world.job("a"))), Failed, "1 failed");
+}
+
+#[test]
+fn a_first_version_whose_lives_all_end_in_a_hang_fails_its_wait() {
+    let mut world = World::new(1, 4.0);
+    world.accept("web x; class = 'reserved'; live = { tcp = true }");
+    let task = world.tasks("web").remove(0);
+    for hangs in 0..2 {
+        world.supervised.crashes.insert(task.id, hangs);
+        stay_undecided(&mut world, Version(1), 4);
+    }
+    world.supervised.crashes.insert(task.id, 2);
+    world.run(1);
+    assert_fate(fate(&world, "web", Version(1)), Failed, "keeps failing its `live` check");
+}

@@ -307,6 +307,23 @@ fn a_rollback_returns_to_the_last_sound_version_among_runs_that_overlapped() {
 }
 
 #[test]
+fn the_failure_of_an_overlapping_run_outlasts_the_list_of_runs() {
+    let mut world = world();
+    let file = |program| format!("a {program}; tasks = 1; retries = 0");
+    for program in ["ok", "slow", "ok; env.V = 2"] {
+        run(&mut world, &file(program), &[]);
+    }
+    end(&mut world, "slow", false);
+    for _ in 0..130 {
+        run(&mut world, &file("ok; env.V = 2"), &[]);
+        world.run(2);
+    }
+    assert!(world.job("a").runs().iter().all(|run| run.version != 2));
+    world.request(Request::Rollback { job: "a".parse().unwrap(), to: None });
+    assert_eq!(world.job("a").spec().template.command, ["ok"]);
+}
+
+#[test]
 fn a_cycle_through_a_job_that_has_only_a_record_is_refused() {
     let mut world = world();
     world.accept("a ok; tasks = 1");
