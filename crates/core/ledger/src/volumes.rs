@@ -3,7 +3,7 @@
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobKey, Mono};
-use tailbound_wire::{ReadOrder, Removal, Source, VolumeId, VolumeUse};
+use tailbound_wire::{ReadOrder, Removal, Source, VolumeDisk, VolumeId, VolumeUse};
 
 use crate::{
     Host, HostId, Job, Ledger, Rollout, Standing, Task, Volume, VolumeRole,
@@ -24,6 +24,8 @@ pub enum VolumeOrder {
     Move { replica: u32, to: HostName, serial: Option<u64>, unverified: bool },
     /// Deletes the spare of `replica` that has this `serial`. If several have, `host` says which.
     RemoveSpare { replica: u32, serial: u64, host: Option<HostName> },
+    /// Lets `replica` start once on whatever its folder holds, though that differs from its seal.
+    Accept { replica: u32 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,6 +49,9 @@ pub(crate) struct HostReport {
     pub lingering: Vec<VolumeId>,
     /// Its last question about its orders to delete, which they repeat as the answer.
     pub question: Mono,
+    /// Where the disk that holds `parent` is mounted, or nothing.
+    #[serde(default)]
+    pub mount_point: String,
 }
 
 impl Volumes {
@@ -137,6 +142,12 @@ impl Ledger {
         Some(format!("{parent}/{}", volume.folder()))
     }
 
+    pub(crate) fn volume_disk(&self, host: HostId) -> Option<Box<VolumeDisk>> {
+        let report = self.volumes.reports.get(&host).filter(|it| !it.mount_point.is_empty())?;
+        let (parent, mount_point) = (report.parent.clone()?, report.mount_point.clone());
+        Some(VolumeDisk { parent, mount_point }.into())
+    }
+
     /// Whether a move that has not ended copied it. It may then be the only whole copy.
     pub fn is_source(&self, volume: &Volume) -> bool {
         self.volumes.copy_of(volume).is_some()
@@ -154,7 +165,11 @@ impl Ledger {
         let left = self.volumes.on(host).filter(|it| it.role() != VolumeRole::Home);
         left.filter_map(|it| {
             let Move { source, ordered, .. } = self.volumes.copy_of(it)?.arrival()?;
-            (*source == Source::Reading).then(|| ReadOrder { id: it.id.clone(), ordered: *ordered })
+            (*source == Source::Reading).then(|| ReadOrder {
+                id: it.id.clone(),
+                ordered: *ordered,
+                evidence: it.evidence.clone(),
+            })
         })
     }
 
@@ -165,6 +180,7 @@ impl Ledger {
             moved_from: volume.map(|it| it.moved_from().to_vec()).unwrap_or_default(),
             held: volume.is_some_and(|it| self.is_held(it)),
             source: volume.and_then(Volume::arrival).map(|it| it.source.clone()),
+            evidence: volume.map(|it| it.evidence.clone()).unwrap_or_default(),
             id,
         }
     }

@@ -14,7 +14,7 @@ use futures::{
 };
 use tailbound_guard::{Eviction, Guard};
 use tailbound_hierarchy::Uplink;
-use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
+use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process, Purpose};
 use tailbound_model::{JobId, Memory, Mono, TaskId, Version};
 use tailbound_transport::clock;
 use tailbound_wire::CpuTime;
@@ -79,6 +79,7 @@ enum Step {
     /// With the ports that are still to be tried.
     Opened(anyhow::Result<Opened>, Option<u16>),
     Pulled(anyhow::Result<Box<Launch>>),
+    Sealed(anyhow::Result<Box<Launch>>),
 }
 
 /// The host as the lifecycle sees it.
@@ -300,7 +301,6 @@ impl Supervisor {
                 lifecycle.handle_running(clock::now(), task, attempt, process);
             }
             RunState::Exited(exit) => {
-                residents.note_leftovers(task, &exit);
                 // What is left of it may be saving its work, and only the guard thaws a job.
                 if residents.has_processes(task) {
                     residents.ensure_watched(task, clock::now());
@@ -334,7 +334,19 @@ impl Supervisor {
             Step::Opened(volumes, untried) => {
                 self.prepare(task, attempt, volumes.map(Some), untried);
             }
-            Step::Pulled(launch) => self.launch(task, attempt, launch.map(|it| *it)),
+            Step::Pulled(launch) => {
+                match launch.is_ok().then(|| self.parts.residents.use_volumes(task)).flatten() {
+                    Some(sealed) => {
+                        let sealed = async { sealed.await?.and(launch) };
+                        self.begin_step(task, attempt, sealed.map(Step::Sealed));
+                    }
+                    None => self.launch(task, attempt, launch.map(|it| *it)),
+                }
+            }
+            Step::Sealed(launch) => {
+                let launch = launch.inspect(|_| self.parts.residents.note_volumes_used(task));
+                self.launch(task, attempt, launch.map(|it| *it));
+            }
         }
     }
 
@@ -419,6 +431,10 @@ impl Supervisor {
             self.parts.lifecycle.handle_disk_reserve();
         }
         self.parts.lifecycle.handle_file_limit(self.keeper.file_limit);
+        // These go first, so that the servers hear of no start or end before its seal.
+        for (id, seal) in self.parts.residents.tend_seals(clock::now()) {
+            self.parts.uplink.seal(id, seal);
+        }
         let mut again = true;
         while std::mem::take(&mut again) {
             let conditions = Measured(&self.parts.guard, &self.parts.folder, &self.parts.residents);
@@ -464,8 +480,10 @@ impl Supervisor {
                 let ports = residents.ports(task).cloned().unwrap_or_default();
                 let named = check.port.as_ref().and_then(|name| ports.named.get(name));
                 let (port, prober) = (*named.unwrap_or(&ports.main), prober.clone());
+                let owner = residents.owner(task).filter(|_| purpose == Purpose::Ready);
                 self.probes.push(Box::pin(async move {
-                    (task, attempt, Answer { purpose, reply: prober.ask(port, &check).await })
+                    let reply = prober.ask_of(owner, port, &check).await;
+                    (task, attempt, Answer { purpose, reply })
                 }));
             }
             Action::Terminate { main } => {
@@ -507,7 +525,6 @@ impl Supervisor {
                 } else if matches!(status.phase, tailbound_wire::Phase::Running { ready: true, .. })
                 {
                     guard.ready(task);
-                    residents.note_ready(task);
                 }
                 if status.phase != tailbound_wire::Phase::Starting && lifecycle.has_never_run(task)
                 {
