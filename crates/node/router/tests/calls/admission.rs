@@ -88,15 +88,30 @@ async fn a_stalled_upload_makes_way_and_one_that_waits_for_its_replica_does_not(
 }
 
 #[tokio::test]
+async fn a_stream_that_makes_way_is_reset_though_its_client_gives_it_no_window() {
+    let rig = gateway(Protocol::Http, 2).await;
+    let (mut stalled, mut other) = (http2(&rig).await, http2(&rig).await);
+    let (answer, mut stream) = stalled.send_request(request("/flood", "192.0.2.1"), false).unwrap();
+    stream.send_data(Bytes::new(), true).unwrap();
+    let _open = (answer.await.unwrap(), ask(&mut other, "/", "192.0.2.1").await.unwrap());
+    while ask(&mut other, "/whole", "192.0.2.1").await.unwrap().status() != 200 {
+        let_15_seconds_pass().await;
+    }
+    let reset = std::future::poll_fn(|context| stream.poll_reset(context)).await;
+    assert_eq!(reset.unwrap(), h2::Reason::CANCEL);
+}
+
+#[tokio::test]
 async fn a_client_that_leaves_too_many_windows_full_is_cut_off_and_another_is_not() {
     let rig = gateway(Protocol::Grpc, 10_000).await;
     let (mut modest, mut greedy) = (http2(&rig).await, http2(&rig).await);
     let mut unread = ask(&mut modest, "/flood", "192.0.2.2").await.unwrap().into_body();
     let mut streams = Vec::new();
     for _ in 0..1000 {
-        let answer = ask(&mut greedy, "/flood", "192.0.2.1");
+        let answer = ask(&mut greedy, "/flood", "192.0.2.1").await;
+        assert!(answer.iter().all(|it| it.status() == 200), "{answer:?}");
         streams.push(Box::pin(async {
-            let mut body = answer.await?.into_body();
+            let mut body = answer?.into_body();
             while body.data().await.transpose()?.is_some() {}
             Ok::<_, h2::Error>(())
         }));
