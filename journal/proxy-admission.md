@@ -48,8 +48,19 @@ A gateway on one CPU still answers others late while it takes thousands of conne
 ## A killed gateway
 
 A router's holder is its worker's parent. A gateway must stay the process that its supervisor started, so its holders are children, which hand the sockets to the next gateway.
-They give up after 5 s, since a dead gateway that accepts connections keeps a load balancer from trying another.
+At 950 requests a second, a kill and a restart 1 s later failed 945 requests. It now fails 4, and about 1,000 are late.
+The holders give up after 5 s, since a dead gateway that accepts connections keeps a load balancer from trying another.
 
 ## Cost
 
-COSTS
+These figures are for this change and [that for direct calls](proxied-and-direct-calls.md) together, in test builds on a busy machine, under wrk over HTTP/1.1. Runs in turn varied by a factor of two,
+so the old and the new program then ran at the same time on one CPU. HTTP/2 and TLS were not timed.
+
+| Requests for a second of CPU | Before | After | Change |
+|---|--:|--:|--:|
+| Gateway, small answers | 18,951, 13,675, 12,802 | 17,897, 12,779, 11,880 | 6 to 7% fewer |
+| Router, small answers | 24,630, 16,894, 15,864 | 23,573, 16,028, 15,160 | 4 to 5% fewer |
+| Gateway, 1 MB | 1,669, 1,463, 1,841 | 1,498, 1,501, 2,057 | Within the noise |
+| Router, 1 MB | 1,605, 2,015, 2,001 | 1,594, 1,969, 1,964 | 1 to 2% fewer |
+
+With 64 connections, each process is 4 to 6 MiB larger.
