@@ -6,4 +6,4 @@
 
 **Cause.** The first idle verdict only begins a graceful shutdown, and the next comes 2 s later.
 
-**Open,** with no expected failure. There was no time to try a fix.
+**Fixed** with [others of its kind](../proxied-and-direct-calls.md). The test is `front::half_a_head_is_cut_off_at_the_limit`.

@@ -6,4 +6,4 @@
 
 **Cause.** The reader's `span_name` allows a star only at the end. The test of [RFI-3](RFI-3.md) skips the reader.
 
-**Open.** Its script is in `tests/known-bugs/moves`. There was no time to try a fix.
+**Fixed** with [others of its kind](../proxied-and-direct-calls.md). The test is `a_star_may_be_part_of_a_blank_in_spans_and_is_no_glob`.

@@ -6,4 +6,4 @@
 
 **Cause.** By reading, `fills` and `split_blank` in `filter.rs`.
 
-**Open,** with no expected failure. There was no time to try a fix.
+**Fixed** with [others of its kind](../proxied-and-direct-calls.md). The test is `filter::a_blank_takes_what_its_own_expression_does_and_a_wide_one_takes_a_final_slash`.

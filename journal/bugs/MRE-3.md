@@ -6,4 +6,4 @@
 
 **Cause.** `fills` tried every end of the first parameter, and for each of them every end of the next.
 
-**Open,** with no expected failure. A fix was written and [not landed](../unlanded-fixes.md).
+**Fixed** with [others of its kind](../proxied-and-direct-calls.md). The test is `filter::a_long_path_is_matched_in_one_pass`.

@@ -13,4 +13,6 @@
 **Regular expressions.** `{name:.*}` still fitted one part. A blank whose expression is `.*` or `.+` now takes several.
 The test is `a_blank_whose_regular_expression_takes_anything_takes_several_parts`, seen to fail without the fix. It costs one more scan of each blank that a request reaches.
 
-**Left.** No other expression is evaluated, so `{name:.*\.png}` fits any one part. Widening it would let an `exclude` hide more than it names.
+**Left at first.** No other expression is evaluated, so `{name:.*\.png}` fits any one part. Widening it would let an `exclude` hide more than it names.
+
+**The rest is fixed** with [others of its kind](../proxied-and-direct-calls.md). The test is `filter::a_blank_takes_what_its_own_expression_does_and_a_wide_one_takes_a_final_slash`.

@@ -12,9 +12,9 @@
 
 **Cost.** None.
 
-**Left.** If the caller cancels first, the balancer still takes early headers for an answer, as in 0.4.0.
+**Left at first.** If the caller cancels first, the balancer still takes early headers for an answer, as in 0.4.0.
 
 **Timed.** `tailbound-proxies cost --services go --rounds 1 --seconds 8` ran c8604420 and b4cd8bd9 in turn, which differ by several fixes of the router.
 It carried 26,087, 24,080 and 25,652 requests for a second of CPU before, and 25,019, 23,589 and 24,130 after, or about 4% fewer.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**The rest is fixed** with [others of its kind](../proxied-and-direct-calls.md). The test is `a_replica_that_sends_headers_and_then_hangs_until_its_callers_leave_is_avoided`.
