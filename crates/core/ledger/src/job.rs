@@ -105,6 +105,9 @@ pub struct Job {
     /// Its best-effort tasks that are on hosts.
     #[serde(default)]
     pub(crate) placed: crate::usage::Placed,
+    /// What its latest load test owed to live requests.
+    #[serde(default)]
+    pub(crate) shared_limit: Option<tailbound_wire::SharedLimit>,
 }
 
 /// One version of a job, with what has been learned about its size.
@@ -133,6 +136,9 @@ pub struct Release {
     /// Whether it is a batch version whose runs had failed when the next came. A rollback must name it.
     #[serde(default)]
     pub ran_badly: bool,
+    /// See [`Release::watch`].
+    #[serde(default)]
+    pub watch: Option<Arc<crate::Watch>>,
 }
 
 impl Release {

@@ -180,6 +180,7 @@ impl Tasks {
                 cold,
                 origin,
                 at: 0,
+                total: 0.0,
             };
             let profile = Profile { points: vec![point], ..Profile::default() };
             let kind =
@@ -290,6 +291,7 @@ impl Tasks {
                 tail: Tail::Measured { recent: TAIL, worst: TAIL },
                 doubt: None,
                 waits_for_disk: false,
+                totals: None,
             });
             sketches.push(JobWindow::of_spans(task.job, second, sketch));
         }
@@ -347,6 +349,7 @@ mod tests {
             sources: Vec::new(),
             roll_call: 0,
             freeze_batch: false,
+            volume_disk: None,
         }
     }
 

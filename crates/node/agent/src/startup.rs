@@ -17,9 +17,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     Options,
-    brand::Brand,
     exec::Sessions,
     folder::{self, Folder, Setup},
+    groups,
     inspection::Inspector,
     keeper,
     launch::{self, Launcher},
@@ -27,6 +27,7 @@ use crate::{
     logs,
     machine::Machine,
     metrics::Metrics,
+    origin::Origin,
     ports, predecessor,
     probe::Prober,
     questions,
@@ -104,14 +105,14 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let (_lock, earlier) = take_folder(&folder, &cluster).await?;
     let shutdown = signal(SignalKind::user_defined1())?;
     let records = Record::load_all(&folder)?;
-    let mut place = Place::open(options.volume_dir.as_deref(), &host, &folder, dir.path())?;
+    let mut place =
+        Place::open(options.volume_dir.as_deref(), &host, &folder, (dir.path(), has_new_key))?;
 
     let adopting = !folder::try_numbered(&folder.tasks())?.is_empty();
     let in_use = earlier.as_ref().filter(|_| adopting).map(|setup| setup.otlp_port);
     let otlp = ports::claim_for_spans(in_use, options.ports)?;
     let isolation =
         set_up(&options, &folder, &mut place, earlier, (dir.path(), cluster.clone(), otlp.port))?;
-    let volumes = Volumes::new(place, &cluster);
 
     logs::mend_all(&folder);
     let launcher = launcher(&options, host).await?;
@@ -160,8 +161,8 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         isolation,
         guard.clone(),
         launcher,
-        (volumes, router, SpentCopy::load(dir.path(), &cluster)),
-    );
+        (Volumes::new(place, &cluster), router, SpentCopy::load(dir.path(), &cluster)),
+    )?;
     let parts = Parts {
         folder,
         lifecycle,
@@ -198,15 +199,16 @@ fn set_up(
     if is_fresh
         && let Some(last) = place.last_groups().filter(|it| it.key != config.key || it.home != own)
     {
-        let brand = Brand::named(&last.key);
-        (last.remove().and_then(|()| brand.kill_all()))
+        (groups::kill_branded(&last.key).and_then(|()| last.remove()))
             .context("cannot end the tasks that last used this host's volumes")?;
     }
     let (isolation, home) = open_groups(folder, &config, own, earlier)?;
-    if is_fresh && let Some(brand) = Brand::of(folder, &isolation) {
-        brand.kill_all()?;
+    if is_fresh {
+        groups::kill_branded(&folder.key())?;
     }
+    predecessor::leave_name(folder, &cluster);
     place.note_groups(&Groups { key: folder.key(), home: home.clone() });
+    Origin::of(data_dir).note(folder.root());
     let data_dir = data_dir.to_owned();
     let setup = Setup { data_dir, isolation: config, home, cluster, otlp_port };
     let written = folder::store(&folder.setup(), &setup);
@@ -232,6 +234,7 @@ fn check_no_twin(options: &Options, name: &HostName, token: &JoinToken) -> anyho
 fn find_folder(options: &Options, host: &HostName, cluster: &str) -> anyhow::Result<Folder> {
     let data_dir = &options.node.data_dir;
     let folder = Folder::find(options.task_dir.as_deref(), host, data_dir, Some(cluster))?;
+    Origin::of(data_dir).check(folder.root())?;
     if folder::load_if_any::<Setup>(&folder.setup())?.is_some_and(|it| it.cluster != cluster) {
         let saved = Markers::read(&folder).and_then(|it| it.add_to(data_dir));
         saved.context("cannot copy the markers of this host's volumes to its data folder")?;
@@ -284,21 +287,21 @@ fn open_groups(
     own: Home,
     earlier: Option<Setup>,
 ) -> anyhow::Result<(Isolation, Home)> {
-    let Some(earlier) = earlier else { return Ok((Isolation::open_at(config, &own)?, own)) };
+    let Some(earlier) = earlier else { return Ok((groups::open(folder, config, &own)?, own)) };
     // Opening the earlier place would enable controllers there, only to leave it.
     if earlier.home != own && !earlier.home.is_in_use(&config.key) {
         keeper::dismiss(folder)?;
-        return Ok((Isolation::open_at(config, &own)?, own));
+        return Ok((groups::open(folder, config, &own)?, own));
     }
-    let isolation = Isolation::open_at(config, &earlier.home)?;
-    let moving = earlier.home != own && isolation.tasks().is_empty();
+    let isolation = groups::open(folder, config, &earlier.home)?;
+    let moving = earlier.home != own && isolation.try_tasks()?.is_empty();
     if moving || earlier.isolation != *config {
         // A keeper puts tasks in the groups, and on the CPUs, that it was started with.
         keeper::dismiss(folder)?;
     }
     if moving {
         isolation.teardown()?;
-        return Ok((Isolation::open_at(config, &own)?, own));
+        return Ok((groups::open(folder, config, &own)?, own));
     }
     Ok((isolation, earlier.home))
 }

@@ -4,6 +4,7 @@ mod allowance;
 mod calls;
 mod inherited;
 mod lease;
+mod lived;
 pub(crate) mod outbox;
 mod replicas;
 mod reports;
@@ -188,7 +189,9 @@ impl HostFeed {
     }
 
     /// Takes the last agent's [`HostFeed::learned_time`], which holds until a server is heard.
-    pub fn resume_time(&mut self, earlier: FleetTime) {
+    pub fn resume_time(&mut self, now: Mono, earlier: FleetTime) {
+        // The second that is open may have begun just before.
+        self.outbox.lived.follow_another(earlier.second(now).saturating_sub(1));
         self.clock.resume(earlier);
     }
 
@@ -205,6 +208,11 @@ impl HostFeed {
     /// Replaces any unconfirmed CPU time of the same launch.
     pub fn push_cpu_time(&mut self, time: tailbound_wire::CpuTime) {
         self.reports.push_cpu_time(time);
+    }
+
+    /// Replaces any unconfirmed seal of the same folder.
+    pub fn push_seal(&mut self, id: tailbound_wire::VolumeId, seal: tailbound_wire::Seal) {
+        self.reports.push_seal(id, seal);
     }
 
     /// Replaces any unconfirmed count of the tasks that the assignment does not name.
@@ -278,7 +286,8 @@ impl HostFeed {
     /// windows go up with the next sketches.
     pub fn push_calls(&mut self, now: Mono, worker: u64, report: Option<RouterReport>) {
         let Some(mut report) = report else { return self.calls.handle_gone(now, worker) };
-        if !report.jobs.is_empty() {
+        // Its last word is that it serves no job, so that its silence then means nothing.
+        if !report.jobs.is_empty() || self.calls.has_jobs() {
             let jobs = std::collections::BTreeSet::from_iter(report.jobs.iter().copied());
             report.calls.proxies = [(self.hello.host.clone(), Vec::from_iter(jobs))].into();
         }
