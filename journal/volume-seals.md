@@ -43,9 +43,16 @@ It replaces the notes and marks, the marker files, the keeper's `vacated` file a
 - **A whole-disk clone with the same firmware id.** It holds every token that the rebooted host would. Its volumes are still judged by their seals.
 - **A removal that a restore comes too late for** ([RVO-4](bugs/RVO-4.md)). The replica then waits, since its folder is missing.
 
+## Trials
+
+With real processes, a model upgraded a running and two stopped replicas from release 0.5.0, agent first, and then restored a backup from before the upgrade.
+Only the replica whose file it had deleted waited. A replica restarted with its server down. A snapshot from 63 s before a crash, within one run of the process, was refused.
+
 ## Cost
 
 - A command after any change to a stopped replica's files.
 - A walk and a sync at each stop, and a walk at each start. Each start and end also syncs a small file.
+  With a million empty files on tmpfs, on three busy CPUs, a stop took 4.5 and 5.0 s, and a start 8.1 and 7.2 s. With no file they took 0.04 and 4.0 s.
+  A restart after a crash took 0.8 and 0.5 s, against 0.4 s. A disk with a cold cache was not measured.
 - One report a minute from each host with running volumes: 833 a second if all of 50,000 hosts have some. It changes no assignment. This was not run at that size.
 - A spool that was never seen drained, and is emptied by its program while no agent watches, waits if its task then ends. Release 0.5 started it if the keeper saw that end.
