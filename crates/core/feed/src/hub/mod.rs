@@ -1,4 +1,4 @@
-//! A replica's end of the feed: the [`Tracker`] serves the urgent channel, and [`History`] the bulk channel.
+//! A replica's end of the feed: the [`Tracker`] serves the urgent channel, and [`Breaches`] and [`History`] the bulk channel.
 
 mod breach;
 mod checkpoint;
@@ -19,13 +19,14 @@ mod stored;
 mod totals;
 mod tracker;
 
+pub use breach::Breaches;
 pub use checkpoint::{Checkpoint, Header};
 pub use hearing::{Hearsay, SILENT_AFTER};
 pub use history::{History, HistoryCounts};
-pub use names::{Named, Service};
+pub use names::{Named, Names, Service};
 pub use reading::{Account, Reading, Shelf, Window};
 pub use refill::{HistoryPiece, Joiner, Snapshot};
 pub use slice::{Slice, Tier};
 pub use store::{Excerpt, Recent};
-pub use stored::{Spell, Stored, Verdicts, Worst};
+pub use stored::{Spell, Stored, Sum, Verdicts, Worst};
 pub use tracker::{Measured, Request, Tracker, TrackerEvent};

@@ -1,9 +1,10 @@
 //! Runs health checks.
 
 mod grpc;
+mod owner;
 mod tls;
 
-use std::{error::Error, io, net::SocketAddr, time::Duration};
+use std::{error::Error, io, net::SocketAddr};
 
 use http::{Uri, header};
 use http_body_util::{BodyExt, Full};
@@ -23,6 +24,7 @@ use tokio::{
     net::{TcpSocket, TcpStream},
 };
 
+pub use self::owner::Owner;
 use crate::ports::Answered;
 
 type Request = http::Request<Full<Bytes>>;
@@ -41,16 +43,22 @@ impl Prober {
 
     /// Call it before a launch. A program that answers then would pass the task's checks, and get its traffic.
     pub async fn ensure_unanswered(&self, port: Option<u16>) -> Result<(), Answered> {
-        let timeout = Duration::from_secs(1);
-        let check =
-            Check { probe: Probe::Tcp, port: None, interval: timeout, timeout, failures: 1 };
+        let check = tailbound_lifecycle::port_check();
         match port {
             Some(port) if self.ask(port, &check).await == Reply::Passed => Err(Answered(port)),
             _ => Ok(()),
         }
     }
 
-    pub async fn ask(&self, port: u16, check: &Check) -> Reply {
+    /// A good answer counts only if the listener is the `owner`'s, where one is given.
+    pub async fn ask_of(&self, owner: Option<Owner>, port: u16, check: &Check) -> Reply {
+        match (self.ask(port, check).await, owner) {
+            (Reply::Passed, Some(owner)) => owner.vouch(port),
+            (reply, _) => reply,
+        }
+    }
+
+    async fn ask(&self, port: u16, check: &Check) -> Reply {
         let address = format!("{}:{port}", self.host);
         // Neither the time that a look-up takes, nor its failure, says anything of the task.
         let found = match names::resolve(&address).await {
