@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tailbound_client::{
     Client,
-    api::{NewJoinToken, NodeRole},
+    api::{NewJoinToken, NewRevocation, NodeRole},
 };
 use tailbound_model::{MAX_MEASUREMENT_AGE, Secret};
 use tailbound_transport::write_private;
@@ -81,17 +81,19 @@ pub(crate) async fn start_nodes(cluster: &mut Cluster, config: &Config) -> Resul
         }
         cluster.spawn(&node.name)?;
     }
+    start_relays(cluster, &client, config).await?;
     wait(cluster, "a majority of the servers", async || Ok(client.cluster().await.map(drop)?))
         .await?;
     let (servers, hosts) = (cluster.client().cluster().await?, cluster.client().hosts().await?);
     for node in &nodes {
         // One that was removed or forgotten holds a revoked certificate, so it enrols afresh.
-        // Nothing lists the revoked relays and gateways, which have nothing to lose.
+        // Nothing lists the revoked gateways, which have nothing to lose.
         let is_known = match node.role {
             Role::Server if !is_member(node) => continue,
             Role::Server => servers.members.iter().any(|it| it.name.as_str() == node.name),
             Role::Agent => hosts.hosts.iter().any(|it| it.name.as_str() == node.name),
-            Role::Relay | Role::Gateway => false,
+            Role::Relay => continue,
+            Role::Gateway => false,
             Role::Hollow => true,
         };
         if !is_known && (node.role == Role::Server || node.data_dir.join("tls").exists()) {
@@ -109,6 +111,28 @@ pub(crate) async fn start_nodes(cluster: &mut Cluster, config: &Config) -> Resul
         wait(cluster, "the gateways to get their routes", has_routes).await?;
     }
     wait(cluster, "the hosts to report", async || hosts_report(&leader, config).await).await
+}
+
+/// Servers that have all restarted wait for their relays, also for those that this start leaves out.
+async fn start_relays(cluster: &mut Cluster, client: &Client, config: &Config) -> Result<()> {
+    for node in cluster.nodes().to_vec().iter().filter(|node| node.role == Role::Relay) {
+        // Nothing lists the revoked ones, so each enrols afresh.
+        if node.data_dir.join("tls").exists() {
+            cluster.wipe(&node.name)?;
+        }
+        cluster.spawn(&node.name)?;
+    }
+    for number in config.relays + 1.. {
+        let node = NewRevocation { role: NodeRole::Relay, name: format!("relay-{number}") };
+        let token = join_token_file(cluster.dir(), &node.name);
+        if !token.exists() {
+            break;
+        }
+        let revoke = async || Ok(client.revoke_node(&node).await.map(drop)?);
+        wait(cluster, "a relay that is left out to be revoked", revoke).await?;
+        fs::remove_file(token)?;
+    }
+    Ok(())
 }
 
 async fn issue_join_token(client: &Client, dir: &Path, node: &Node) -> Result<()> {
