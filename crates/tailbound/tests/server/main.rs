@@ -12,6 +12,7 @@ mod epochs;
 mod failover;
 mod formation;
 mod freshness;
+mod held;
 mod history;
 mod http;
 mod limits;
@@ -27,6 +28,7 @@ mod secrets;
 mod stored;
 mod teams;
 mod unread_log;
+mod witnesses;
 
 use tailbound_devcluster::{Cluster, Config};
 

@@ -91,13 +91,16 @@ impl Shared {
         };
         let queue =
             |sender: &mut Sender, down| self.pack(down)?.map_or(Ok(()), |down| sender.queue(&down));
+        let witness = self.sealer.witnesses.relay(peer.clone());
         let (for_history, waiting) = mpsc::unbounded_channel();
-        let receiving = self.receive((id, &peer.name), &mut receiver, for_history, &outlet);
+        let receiving =
+            self.receive((id, &peer.name), &mut receiver, for_history, &outlet, &witness);
         let taking = futures::future::join(receiving, self.count_waiting(waiting, &outlet));
         tokio::select! {
             biased;
             broken = outlet.drain(&mut sender, SHARED_LINGER, queue) => broken,
             (broken, ()) = taking => broken,
+            broken = witness.tell(&outlet) => broken,
             broken = revocations => broken,
         }
     }
@@ -132,6 +135,7 @@ impl Shared {
         receiver: &mut Receiver,
         for_history: Queue<'a>,
         back: &Outlet<Down>,
+        witness: &crate::witnesses::RelayWitness<'_>,
     ) -> Broken {
         let mut next = None;
         loop {
@@ -157,6 +161,7 @@ impl Shared {
                 Up::Summary(signed) => {
                     self.identity.learn_summary(signed).map_err(std::io::Error::other)?
                 }
+                Up::Mark(mark) => witness.handle_mark(mark),
                 Up::Register(signed) => crate::revoked::learn(&self.identity, signed)?,
                 Up::Calls(second, calls) => {
                     // The clocks may be most of a second apart.
