@@ -14,6 +14,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [The latency sketch](sketch.md)
 - [Decoding OTLP: a hand scan, kept for its memory more than its speed](otlp-decoding.md)
 - [Coverage that neither overstates nor sticks](coverage-from-holes.md)
+- [The least and the most misses](bounds-on-misses.md)
 
 ## Carrying and keeping measurements
 
@@ -27,6 +28,8 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Fleet time on a starved host](fleet-time.md)
 - [Latency history on disk](history-on-disk.md)
 - [Telemetry through a power cut](durable-telemetry.md)
+- [A history that servers agree on](agreed-history.md)
+- [When the servers' clocks step](repeated-seconds.md)
 
 ## Finding and throttling harmful work
 
@@ -52,6 +55,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [The floor, for a job that keeps to a rate](floor-for-steady-jobs.md)
 - [Bounding bytes that have no baseline](unmeasured-bytes.md)
 - [A floor that fails closed](floor-without-an-agent.md)
+- [Service-wide floors apart from the history](floors-apart.md)
 
 ## Admission and capacity
 
@@ -64,6 +68,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Scaling with traffic, and whose tail bars whom](autoscaling.md)
 - [A surge or a sick host during a rollout](surges-during-rollouts.md)
 - [A health record for each host](host-health.md)
+- [Replicas that share a limit](shared-limits.md)
 
 ## Placing batch work
 
@@ -89,6 +94,10 @@ An essay is true of the time when it was written, and a later one may replace it
 - [The router against its specifications](router-and-the-specifications.md)
 - [Judging a promise by its callers](callers.md)
 - [The gateway](gateway.md)
+- [A version is good only on evidence](version-trials.md)
+- [A rollback leaves the number of replicas alone](rollbacks-keep-the-count.md)
+- [A proxied call gives what a direct one would](proxied-and-direct-calls.md)
+- [Sharing a proxy's places and memory](proxy-admission.md)
 
 ## Hosts and tasks
 
@@ -98,11 +107,16 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Giving unchanged programs what Docker gives them](what-programs-expect.md)
 - [A host that works on a full disk](full-disks.md)
 - [Logs through a keeper's death and a power cut](durable-logs.md)
+- [A killed keeper had no successor for 6 s](replacing-keepers.md)
+- [Whose process, and whose listener](whose-process.md)
+- [A host says that it does not know](missing-evidence-on-hosts.md)
 
 ## Volumes and restores
 
 - [Keeping stored data](volumes.md)
 - [Proving a copy, and distrusting a restore](verified-copies.md)
+- [A host's disk does not vouch for itself](volume-seals.md)
+- [One hold after a restore or a recovery](one-hold-after-a-restore.md)
 
 ## Consensus and stored state
 
@@ -117,6 +131,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Opening the data of 0.1.0](disk-format-2.md)
 - [Opening the data of disk format 2](disk-format-3.md)
 - [Numbered fields and rolling upgrades](numbered-fields.md)
+- [Relays and hosts witness the servers' history](witnesses.md)
 
 ## Security
 
@@ -124,6 +139,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Node trust: one authority in the ledger, and tokens that need no lookup](node-trust.md)
 - [Signed assignments, fixed labels and stalled readers](keeping-others-out.md)
 - [Taking a deleted secret off the disk](erasing-secrets.md)
+- [Job users come from a counter](users-from-a-counter.md)
 
 ## Speed of the servers
 
@@ -157,6 +173,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [The harvest benchmark](benchmark.md)
 - [The cell benchmark](cell-benchmark.md)
 - [A cell on one machine](local-cell.md)
+- [A steady test run](steady-ci.md)
 
 ## Past measurements
 

@@ -32,7 +32,7 @@ No test can find the limit of a shared queue without harm. At the limit one requ
 The first form turned back to 0.875 of the rate that queued. That is above the last step that held, so some seeds queued four times and proved nothing. It now turns back to 0.7.
 
 `crates/core/lifecycle/tests/shared_limits.rs` models the store with random arrivals. With live traffic at 20 to 70% of its capacity, under 0.5% of live requests are late in each of 80 runs.
-The old search makes over 2% late at half of the capacity.
+The old search makes over 2% late at half of the capacity. On real processes, none of 5,977 live requests was late during a test, against 3.5% before. The proven rate was 174, and 156 held. That is one run of each.
 
 ## What it costs
 

@@ -27,3 +27,7 @@ The plan was to give every test all of the sandbox. Three things turned up:
 - A new `cpu` cgroup of v1 has no real-time budget, and the budgets of siblings cannot add up to more than their parent's. The benchmarks' tests, whose clients run at real-time priority, stay in the runner's.
 
 A tmpfs was not used for the disk, since the agent treats a tmpfs `/tmp` differently, and charges it as memory. Tests of slow disks keep the machine's.
+
+## The first thin margins
+
+Two tests in `hosts/stalls.rs` wait 47 and 49 s of their 90 for a replica to leave a host whose agent is stuck. That time is made of the product's own timers: a stuck agent goes on reporting for 30 to 35 s, and its host is given up some seconds later.
