@@ -1,52 +1,52 @@
-//! The harvest benchmark: how much batch work a scheduler gets done while its promises hold.
+//! The harvest benchmark: how much real batch work a cell finishes while its promises hold.
 //!
-//! A `trial` follows a timetable of `segment`s on the `rig` of each machine, which is one host.
-//! In each segment a `scheduler`, Tailbound or one of the `rivals`, runs a `scenario` while a
-//! client judges it, and the machine writes a `record`. `score` reads the records of all machines.
+//! A `trial` splits machines into parts, which run one `scenario`, each under Tailbound (`cluster`)
+//! or a `rival`. Every `machine` works out its role and the `jobs` from the same flags. Clients send
+//! `traffic`, hosts run `programs` and `meter` them, and all write a `record`, which `score` reads.
+//! `local` runs all the machines on one, for the `calibration` and then for each policy in turn.
 
-mod policy;
+mod calibration;
+mod clock;
+mod cluster;
+mod jobs;
+mod local;
+mod machine;
+mod meter;
 mod programs;
+mod pulse;
 mod record;
-mod rig;
-mod rivals;
+mod rival;
 mod scenario;
-mod scheduler;
 mod score;
-mod segment;
-mod trace;
+mod traffic;
 mod trial;
+mod vitals;
 
 use std::process::ExitCode;
 
-pub use rig::Clock;
-pub use scheduler::{Invitation, Meeting};
-
 /// The subcommands that this crate adds to `lab bench`.
 #[derive(Debug, clap::Subcommand)]
-pub enum Bench {
+pub enum Command {
     /// List the built-in scenarios, or print one.
     Scenarios {
         /// The scenario to print.
         name: Option<String>,
     },
-    /// Run one scenario with this machine as one of its hosts. Needs root, `ip`, `tc` and `nft`.
-    Run(Box<trial::Options>),
-    /// Print a scenario with each target such as `2x` worked out on this machine.
-    Calibrate(Box<trial::Options>),
-    /// Score the records of any number of runs.
+    /// Run a whole cell on this machine, under each policy in turn, and score it. Needs root.
+    Run(Box<local::Options>),
+    /// Be one machine of a cell that has several. Needs root.
+    Machine(Box<machine::Options>),
+    /// Score a folder of records.
     Score(score::Options),
-    /// Print each second of some records as CSV, with latencies as shares of the target.
-    Trace(trace::Options),
 }
 
 /// Runs one of this crate's subcommands.
-pub fn run(command: Bench) -> anyhow::Result<ExitCode> {
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
-        Bench::Scenarios { name } => scenario::print(name.as_deref()),
-        Bench::Run(options) => trial::run(&options),
-        Bench::Calibrate(options) => trial::calibrate(&options),
-        Bench::Score(options) => score::run(&options),
-        Bench::Trace(options) => trace::run(&options),
+        Command::Scenarios { name } => scenario::print(name.as_deref()),
+        Command::Run(options) => local::run(*options),
+        Command::Machine(options) => machine::run(*options),
+        Command::Score(options) => score::run(&options),
     }?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,93 +1,147 @@
-//! What one machine measured in one segment. Each record is a file of its own.
+//! What one machine saw of one run. Times are in seconds from the start of scoring.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tailbound_sketch::Summary;
 
-const EXTENSION: &str = "record";
-const MAGIC: &[u8] = b"tailbound bench 1\n";
+use crate::trial::{Role, Run};
 
-/// What the machines of one trial have in common.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct TrialKey {
-    /// The scenario's whole text.
-    pub scenario: String,
-    pub seed: u64,
-    pub start: u64,
-    pub policies: Vec<String>,
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub run: Run,
+    pub role: Role,
+    pub cpus: usize,
+    pub vitals: Vec<Vital>,
+    pub seen: Seen,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Part {
-    /// The batch jobs with no services.
-    Reference,
-    /// The services with no batch jobs.
-    Alone,
-    /// Both, under the policy with this label.
-    Shared(String),
+/// What only some roles see.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Seen {
+    /// For each kind of batch work.
+    pub references: Vec<Reference>,
+    pub attempts: Vec<Attempt>,
+    pub services: Vec<Served>,
+    pub silences: Vec<Silence>,
+    pub refusals: Vec<String>,
+    /// Tailbound's decisions about batch jobs and hosts.
+    pub events: Vec<Event>,
+}
+
+/// One scored second of a machine, in hundredths of a core.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Vital {
+    pub busy: u64,
+    pub stolen: u64,
+}
+
+/// A unit of work on a host with no services, and one copy of it on each CPU.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reference {
+    pub seconds: f64,
+    pub cpu_seconds: f64,
+    pub result: String,
+}
+
+/// One start of a batch task.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub job: String,
+    pub index: usize,
+    pub start: f64,
+    /// When its latest unit was done.
+    pub last: f64,
+    pub units: u32,
+    /// What its units gave, each once.
+    pub results: Vec<String>,
+}
+
+/// One service of one block, as its client saw it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Served {
+    pub service: usize,
+    pub seconds: Vec<Second>,
+    /// Over all the scored requests.
+    pub p99_us: u64,
+    /// How many were ready, on average.
+    pub replicas: f64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Second {
+    pub count: u64,
+    /// Slow or failed, for each slack.
+    pub late: Vec<u64>,
+    pub failed: u64,
+    pub p50_us: u64,
+    pub p99_us: u64,
+    /// The longest that the client itself was late with a request.
+    pub lag_us: u64,
+}
+
+/// A time in which a client heard nothing from a machine.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Silence {
+    pub of: Role,
+    pub from: f64,
+    pub until: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Record {
-    pub trial: TrialKey,
-    pub part: Part,
-    pub host: usize,
-    pub host_cpus: usize,
-    /// The Unix second of the first entry in each series.
-    pub start: u64,
-    pub measured: Measured,
+pub(crate) struct Event {
+    pub at: f64,
+    pub kind: String,
+    pub job: String,
+    pub host: String,
+    pub reason: String,
 }
 
-/// The services that were not admitted, by position, with the reason.
-pub(crate) type Refusals = BTreeMap<usize, String>;
-
-/// Services and batch jobs are in the scenario's order.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Measured {
-    /// For each service, each second's requests to this host, as the client saw them.
-    pub windows: Vec<Vec<Summary>>,
-    /// For each batch job, each second's work on this host.
-    pub work: Vec<Vec<u64>>,
-    /// The cores that the services used on average. Measured when they run alone.
-    pub service_cores: f64,
-    pub refusals: Refusals,
-    /// The cores that a hypervisor kept from the machine on average, if known. It is a sign of
-    /// disturbance from outside, and changes no score.
-    pub stolen_cores: Option<f64>,
+/// All the records of one part's run.
+pub(crate) struct Gathered {
+    pub run: Run,
+    pub records: Vec<Record>,
 }
 
-impl Record {
-    pub fn write(&self, dir: &Path, stem: &str) -> Result<()> {
-        let path = dir.join(format!("{stem}.{EXTENSION}"));
-        let bytes = postcard::to_extend(self, MAGIC.to_vec())?;
-        fs::write(&path, bytes).with_context(|| format!("writing {}", path.display()))
-    }
-
-    /// Every record in or beneath these files and folders.
-    pub fn read_all(paths: &[PathBuf]) -> Result<Vec<Self>> {
-        let (mut records, mut left) = (Vec::new(), paths.to_vec());
-        while let Some(path) = left.pop() {
-            let context = || format!("reading {}", path.display());
-            if path.metadata().with_context(context)?.is_dir() {
-                for entry in fs::read_dir(&path).with_context(context)? {
-                    left.push(entry?.path());
-                }
-            } else if path.extension().is_some_and(|extension| extension == EXTENSION) {
-                records.push(Self::read(&path).with_context(context)?);
+/// The runs in a folder and beneath it, oldest first.
+pub(crate) fn gather(folder: &Path) -> Result<Vec<Gathered>> {
+    let (mut runs, mut paths) = (BTreeMap::new(), vec![folder.to_owned()]);
+    while let Some(path) = paths.pop() {
+        let reading = || format!("reading {}", path.display());
+        if path.is_dir() || path == folder {
+            for entry in fs::read_dir(&path).with_context(reading)? {
+                paths.push(entry?.path());
             }
+        } else if path.extension().is_some_and(|ending| ending == "json") {
+            let record: Record = serde_json::from_slice(&fs::read(&path)?).with_context(reading)?;
+            let run = record.run.clone();
+            let Gathered { records, .. } =
+                runs.entry((run.start, run.position)).or_insert(Gathered { run, records: vec![] });
+            records.retain(|known| known.role != record.role);
+            records.push(record);
         }
-        Ok(records)
+    }
+    Ok(runs.into_values().collect())
+}
+
+impl Gathered {
+    pub fn hosts(&self) -> impl Iterator<Item = &Record> + Clone {
+        self.records.iter().filter(|record| matches!(record.role, Role::Host(_)))
     }
 
-    fn read(path: &Path) -> Result<Self> {
-        let bytes = fs::read(path)?;
-        let body = bytes.strip_prefix(MAGIC).context("it is not a record of this version")?;
-        Ok(postcard::from_bytes(body)?)
+    pub fn clients(&self) -> impl Iterator<Item = &Record> + Clone {
+        self.records.iter().filter(|record| matches!(record.role, Role::Client(_)))
+    }
+
+    pub fn all<'a, T: 'a>(
+        &'a self,
+        list: fn(&Seen) -> &Vec<T>,
+    ) -> impl Iterator<Item = &'a T> + Clone {
+        self.records.iter().flat_map(move |record| list(&record.seen))
+    }
+
+    /// One service, in each block.
+    pub fn served(&self, service: usize) -> impl Iterator<Item = &Served> + Clone {
+        self.all(|seen| &seen.services).filter(move |served| served.service == service)
     }
 }

@@ -1,291 +1,332 @@
-//! `lab bench run`: one scenario and seed, under one policy after another.
-//!
-//! Every machine works out the same timetable from its flags, so they need not talk to each other.
-//!
-//! ```text
-//! reference (on each host in turn) | alone | policy | alone | policy | ... | alone | reference
-//! ```
+//! What all the machines of a trial agree on: who runs what, where and when.
 
-use std::{
-    fs,
-    net::{SocketAddr, ToSocketAddrs},
-    path::PathBuf,
-    time::Duration,
-};
+use std::{fmt, net::IpAddr, ops::Range, path::PathBuf, str::FromStr, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use tailbound_isolation::CpuSet;
-use tailbound_model::{Quantile, Secret};
-use tailbound_sketch::Summary;
+use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+use tailbound_model::{Quantile, Target};
 
-use crate::{
-    policy::Policy,
-    record::{Part, Record, TrialKey},
-    rig::{Clock, Rig},
-    rivals::{Rival, placement::Placer},
-    scenario::{Scenario, Service},
-    scheduler::{Meeting, Plain, Scheduler, Tailbound},
-    score,
-    segment::{Segment, Times},
-};
+use crate::{calibration::Calibration, clock::Clock, scenario::Scenario};
 
-/// Whole cycles for jobs of two or three phases.
-const REFERENCE_SECONDS: u64 = 6;
-const PLAIN_SETUP_SECONDS: u64 = 1;
-/// Time for connections to open, and for a scheduler to see its services undisturbed.
-const SETTLE_SECONDS: u64 = 8;
-const CALIBRATION_SECONDS: u64 = 30;
-const BATCH_SETTLE_SECONDS: u64 = 2;
-const TEARDOWN_SECONDS: u64 = 3;
-const MIN_SECRET_BYTES: usize = 16;
+/// Traffic before the first batch job, which is not scored.
+pub(crate) const WARM_SECONDS: u64 = 15;
+/// A part with this many blocks has three servers and three relays, and a smaller part one of each.
+const REPLICATED_BLOCKS: usize = 3;
 
-/// The flags of `lab bench run`. Only `--host`, `--cpus`, `--out` and `--scratch` may differ
-/// between the machines of one run.
-#[derive(Debug, clap::Args)]
-pub struct Options {
-    /// A built-in scenario, or a file like one.
-    scenario: String,
-    /// What to compare: tailbound, alone, kubernetes, static, floor, koordinator, heracles, caps.
-    /// A rival takes settings, as in `heracles/cooldown=60`, and `static/without=0` leaves out the
-    /// first batch job. `LABEL=PROGRAM` is another build of Tailbound.
-    #[arg(long = "policy", value_delimiter = ',', default_value = "tailbound")]
-    policies: Vec<Policy>,
-    /// How long each policy runs. Traffic and phases repeat every 60 s.
-    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
-    seconds: u64,
-    /// How long the services run alone, before and after the policies. With 0 nothing is scored.
-    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(0..=86_400))]
-    alone_seconds: u64,
-    /// Also run them alone after every so many policies.
-    #[arg(long, default_value = "2")]
-    alone_every: std::num::NonZeroUsize,
-    /// How often the batch jobs run with no services, at each end of the run. A machine's speed drifts,
-    /// and the kernel splits the CPUs between idle-priority jobs differently at each start.
-    #[arg(long, default_value_t = 2)]
-    reference_rounds: usize,
-    /// Chooses the traffic, the order of the batch jobs and the rivals' placement.
-    #[arg(long, default_value_t = 1)]
-    seed: u32,
-    /// The folder for records and logs.
-    #[arg(long, default_value = "target/bench")]
-    out: PathBuf,
-    /// A folder on the disk to test, which any user can reach.
-    #[arg(long, default_value = "/var/tmp")]
-    scratch: PathBuf,
-    /// The host's CPUs and, last, the client's. The scenarios are sized for four in all,
-    /// and the `real-*` ones for five, unless they say otherwise.
-    #[arg(long, default_value = "0-3")]
-    cpus: CpuSet,
-    /// Keeps the addresses of runs on one machine apart.
-    #[arg(long, default_value_t = 0)]
-    lane: u8,
-    /// Which of the scenario's hosts this machine is, from 0.
-    #[arg(long, default_value_t = 0)]
-    host: usize,
-    /// With several hosts: the Unix second at which they all start.
-    #[arg(long, requires_all = ["first", "secret"])]
-    start: Option<u64>,
-    /// With several hosts: an address and free port of host 0.
-    #[arg(long, value_parser = resolve)]
-    first: Option<SocketAddr>,
-    /// With several hosts: 16 or more random characters, which protect the cluster's token.
-    #[arg(long, env = "TAILBOUND_BENCH_SECRET", hide_env_values = true)]
-    secret: Option<String>,
+/// How much batch work arrives.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
+)]
+pub(crate) enum Load {
+    /// More than the cell can do.
+    Backlog,
+    /// Two thirds of the room that the services leave.
+    TwoThirds,
 }
 
-fn resolve(text: &str) -> Result<SocketAddr> {
-    text.to_socket_addrs()?.next().context("it has no address")
+/// What is the same in every run of a comparison, apart from the scenario.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
+pub(crate) struct Setting {
+    /// How many gateways, or HAProxies, share the traffic. With 0, clients call replicas directly
+    /// [default: the scenario's].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(..=200))]
+    pub callers: Option<u16>,
+    /// The targets, as multiples of each service's own p99. Tailbound runs once for each.
+    #[arg(long, value_delimiter = ',', default_value = "2,1.2", value_parser = slack)]
+    pub slacks: Vec<f64>,
+    /// How much batch work arrives.
+    #[arg(long, value_enum, default_value_t = Load::Backlog)]
+    pub load: Load,
+    /// How long each run is scored.
+    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    pub seconds: u64,
+    /// The hosts share one disk.
+    #[arg(long)]
+    pub shared_disk: bool,
+    /// A third of the way through each run, the host with the most replicas is cut off for good.
+    #[arg(long)]
+    pub lose_host: bool,
 }
 
-struct Slot {
-    part: Part,
-    policy: Policy,
-    rotation: usize,
-    times: Times,
+fn slack(text: &str) -> Result<f64> {
+    let slack = text.parse().ok().filter(|slack| (0.01..=1e4).contains(slack));
+    slack.context("a slack is a number from 0.01 to 10000, such as 1.2")
 }
 
-fn timetable(options: &Options, hosts: usize, mut next: u64) -> Vec<Slot> {
-    let mut slots = Vec::new();
-    let mut add = |(part, policy, rotation, settling, seconds): (_, Policy, _, u64, u64)| {
-        if seconds == 0 {
-            return;
-        }
-        let settle = next + policy.rival.map_or(Tailbound::SETUP_SECONDS, |_| PLAIN_SETUP_SECONDS);
-        let times = Times {
-            setup: next,
-            settle,
-            measure: settle + settling,
-            end: settle + settling + seconds,
-        };
-        next = times.end + TEARDOWN_SECONDS;
-        slots.push(Slot { part, policy, rotation, times });
-    };
-    let rounds = options.reference_rounds.next_multiple_of(hosts);
-    let reference = |round| {
-        let rotation = round % hosts;
-        (Part::Reference, Policy::plain(), rotation, BATCH_SETTLE_SECONDS, REFERENCE_SECONDS)
-    };
-    let alone = (Part::Alone, Policy::plain(), 0, SETTLE_SECONDS, options.alone_seconds);
-    (0..rounds).map(reference).for_each(&mut add);
-    add(alone.clone());
-    for group in options.policies.chunks(options.alone_every.get()) {
-        for policy in group {
-            add((policy.part(), policy.clone(), 0, SETTLE_SECONDS, options.seconds));
-        }
-        add(alone.clone());
+impl Setting {
+    /// The flags that give it.
+    pub fn flags(&self) -> Vec<String> {
+        let load = self.load.to_possible_value().expect("every load has a name");
+        let mut flags = vec![format!("--load={}", load.get_name())];
+        flags.push(format!("--seconds={}", self.seconds));
+        flags.extend(self.slacks.iter().map(|slack| format!("--slacks={slack}")));
+        flags.extend(self.callers.map(|callers| format!("--callers={callers}")));
+        flags.extend(self.shared_disk.then(|| "--shared-disk".into()));
+        flags.extend(self.lose_host.then(|| "--lose-host".into()));
+        flags
     }
-    (0..rounds).map(reference).for_each(&mut add);
-    slots
 }
 
-/// The p99 that nine seconds in ten stay within. A promise is judged second by second and at the
-/// peak rate, so a multiple of the p99 over all requests is often missed with no batch work.
-/// The worst tenth is left out so that a stall of the machine does not loosen the target.
-fn own_tail(seconds: &[Summary]) -> Option<Duration> {
-    let mut tails: Vec<_> = seconds.iter().filter_map(|it| it.quantile(Quantile::P99)).collect();
-    tails.sort();
-    tails.get((tails.len() * 9).div_ceil(10).checked_sub(1)?).copied()
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Policy {
+    /// For the calibration: each kind of batch work, with no services.
+    BatchSpeeds,
+    /// For the calibration: the services, with only their declared replicas and no batch work.
+    OwnTails,
+    /// No batch work.
+    Alone,
+    /// Idle priority, on the least loaded host.
+    Idle,
+    /// The same, keeping known culprits from known victims.
+    Labels,
+    /// This many hosts of each block run the services, and the others the batch work.
+    Pools(usize),
+    Tailbound {
+        /// Another build.
+        program: Option<PathBuf>,
+        /// Whether it gets no batch work.
+        alone: bool,
+        /// What it is asked to promise, if not the first slack.
+        slack: Option<f64>,
+    },
 }
 
-struct Trial<'a> {
-    options: &'a Options,
-    key: TrialKey,
-    scenario: Scenario,
-    meeting: Option<Meeting>,
-    rig: Rig,
-}
-
-/// Prints the scenario with its relative targets worked out, so that several runs can share them.
-pub(crate) fn calibrate(options: &Options) -> Result<()> {
-    let mut trial = Trial::new(options)?;
-    trial.calibrate()?;
-    print!("{}", trial.key.scenario);
-    Ok(())
-}
-
-pub(crate) fn run(options: &Options) -> Result<()> {
-    let mut trial = Trial::new(options)?;
-    if trial.scenario.services.iter().any(Service::has_relative_target) {
-        trial.calibrate()?;
+impl Policy {
+    pub fn has_batch(&self) -> bool {
+        matches!(self, Self::Idle | Self::Labels | Self::Pools(_))
+            || matches!(self, Self::Tailbound { alone: false, .. })
     }
-    let slots = timetable(options, trial.scenario.hosts, trial.key.start);
-    let (mut records, mut failures) = (Vec::new(), 0);
-    for slot in &slots {
-        let left = slots[slots.len() - 1].times.end - slot.times.setup;
-        tracing::info!("{:?}, measured from {}; {left} s to go", slot.part, slot.times.measure);
-        match trial.run_slot(slot) {
-            Ok(record) => records.push(record),
-            Err(error) => {
-                trial.rig.clock.check()?;
-                // The other machines go on, so this one keeps to the timetable too.
-                tracing::error!("{:?} failed: {error:#}", slot.part);
-                failures += 1;
+
+    pub fn is_tailbound(&self) -> bool {
+        matches!(self, Self::Tailbound { .. })
+    }
+
+    pub fn calibrates(&self) -> bool {
+        matches!(self, Self::BatchSpeeds | Self::OwnTails)
+    }
+}
+
+impl fmt::Display for Policy {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::BatchSpeeds => write!(out, "batch-speeds"),
+            Self::OwnTails => write!(out, "own-tails"),
+            Self::Alone => write!(out, "alone"),
+            Self::Idle => write!(out, "idle"),
+            Self::Labels => write!(out, "labels"),
+            Self::Pools(hosts) => write!(out, "pools={hosts}"),
+            Self::Tailbound { program, alone, slack } => {
+                write!(out, "tailbound{}", if *alone { "-alone" } else { "" })?;
+                slack.iter().try_for_each(|slack| write!(out, "@{slack}"))?;
+                program.iter().try_for_each(|program| write!(out, "={}", program.display()))
             }
         }
     }
-    ensure!(failures == 0, "{failures} of {} segments failed", slots.len());
-    if trial.scenario.hosts == 1 && options.reference_rounds > 0 && options.alone_seconds > 0 {
-        score::print(records)?;
-    }
-    Ok(())
 }
 
-impl<'a> Trial<'a> {
-    fn new(options: &'a Options) -> Result<Self> {
-        let text = Scenario::text(&options.scenario)?;
-        let scenario = Scenario::parse(&text)?;
-        let Scenario { name, hosts, unscored, .. } = &scenario;
-        ensure!(options.host < *hosts, "--host counts from 0, and {name} has {hosts}");
-        ensure!(
-            *hosts == 1 || options.start.is_some(),
-            "{name} needs {hosts} machines; give each its --host, and the same --start, --first and secret"
-        );
-        ensure!(options.seconds > *unscored as u64, "{name} is scored only after {unscored} s");
-        let secret = options.secret.clone().unwrap_or_default();
-        ensure!(
-            options.first.is_none() || secret.len() >= MIN_SECRET_BYTES,
-            "the secret needs at least {MIN_SECRET_BYTES} characters"
-        );
-        let start = options.start.unwrap_or(Clock::now().as_secs() + 2);
-        ensure!(start > Clock::now().as_secs(), "--start has passed");
-        fs::create_dir_all(&options.out)
-            .with_context(|| format!("creating {}", options.out.display()))?;
+impl FromStr for Policy {
+    type Err = anyhow::Error;
 
-        let policies = options.policies.iter().map(|policy| policy.label.clone()).collect();
-        Ok(Self {
-            options,
-            key: TrialKey { scenario: text, seed: options.seed.into(), start, policies },
-            scenario,
-            meeting: options.first.map(|address| Meeting { address, secret: Secret::new(secret) }),
-            rig: Rig::new(options.host, &options.cpus, options.lane, options.scratch.clone())?,
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, value) = text.split_once('=').map_or((text, None), |(a, b)| (a, Some(b)));
+        let (name, asked) = name.split_once('@').map_or((name, None), |(a, b)| (a, Some(b)));
+        Ok(match (name, asked, value) {
+            ("batch-speeds", None, None) => Self::BatchSpeeds,
+            ("own-tails", None, None) => Self::OwnTails,
+            ("alone", None, None) => Self::Alone,
+            ("idle", None, None) => Self::Idle,
+            ("labels", None, None) => Self::Labels,
+            ("pools", None, Some(hosts)) => Self::Pools(hosts.parse().context("pools=HOSTS")?),
+            ("tailbound" | "tailbound-alone", ..) => Self::Tailbound {
+                program: value.map(Into::into),
+                alone: name != "tailbound",
+                slack: asked.map(slack).transpose()?,
+            },
+            _ => {
+                bail!("use alone, idle, labels, pools=HOSTS or tailbound[-alone][@SLACK][=PROGRAM]")
+            }
         })
     }
+}
 
-    /// Runs the services alone, sets their relative targets, and puts off the start until then.
-    fn calibrate(&mut self) -> Result<()> {
-        let (Self { rig, scenario, .. }, seed) = (&*self, self.key.seed);
-        ensure!(self.options.start.is_none(), "a target such as 2x needs one host, and no --start");
-        let setup = self.key.start;
-        let settle = setup + PLAIN_SETUP_SECONDS;
-        let measure = settle + SETTLE_SECONDS;
-        let times = Times { setup, settle, measure, end: measure + CALIBRATION_SECONDS };
-        rig.link.reset()?;
-        let mut plain = Plain::new(rig, Rival::Static, Placer { hosts: 1, seed, rotation: 0 })?;
-        let mut segment = Segment { rig, scenario, part: &Part::Alone, without: None, seed, times };
-        let alone = segment.run(&mut plain)?;
-        drop(plain);
-        let own = alone.windows.iter().map(|it| own_tail(it).context("a service had no requests"));
-        let text = Scenario::calibrated(&self.key.scenario, &own.collect::<Result<Vec<_>>>()?)?;
-        self.scenario = Scenario::parse(&text)?;
-        (self.key.scenario, self.key.start) = (text, times.end + TEARDOWN_SECONDS);
-        Ok(())
+/// Some blocks of machines under one policy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub policy: Policy,
+    pub blocks: usize,
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (policy, blocks) = text.rsplit_once(':').unwrap_or((text, "1"));
+        let blocks = blocks.parse().ok().filter(|&blocks| blocks > 0);
+        let blocks = blocks.context("the number of blocks must be 1 or more")?;
+        Ok(Self { policy: policy.parse()?, blocks })
+    }
+}
+
+impl Part {
+    fn controls(&self) -> usize {
+        match self.policy {
+            Policy::Tailbound { .. } if self.blocks >= REPLICATED_BLOCKS => 3,
+            Policy::Tailbound { .. } => 1,
+            _ => 0,
+        }
+    }
+}
+
+/// What a machine is in its part. Hosts are numbered through all the part's blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Host(usize),
+    /// Sends one block's traffic, and runs its gateways or proxies. The first also submits the jobs, or deals them out for a rival.
+    Client(usize),
+    /// Runs a server and a relay.
+    Control(usize),
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Host(number) => write!(out, "host-{number}"),
+            Self::Client(number) => write!(out, "client-{number}"),
+            Self::Control(number) => write!(out, "control-{number}"),
+        }
+    }
+}
+
+/// One part's run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub scenario: Scenario,
+    pub setting: Setting,
+    pub calibration: Calibration,
+    pub seed: u64,
+    /// The Unix second at which the machines begin.
+    pub start: u64,
+    /// The seconds from then until the first request.
+    pub lead: u64,
+    /// The part's place in the trial.
+    pub position: usize,
+    pub part: Part,
+}
+
+impl Run {
+    pub fn hosts(&self) -> usize {
+        self.part.blocks * self.scenario.hosts
     }
 
-    fn run_slot(&self, Slot { part, policy, rotation, times }: &Slot) -> Result<Record> {
-        let (Self { rig, scenario, .. }, seed) = (self, self.key.seed);
-        let times = match scenario.hosts {
-            1 => times.later_by(rig.clock.meet_or_put_off(times.setup)?),
-            _ => *times,
-        };
-        let stem = format!("{}-seed{seed}-{}-host{}", scenario.name, times.measure, rig.host);
-        rig.clock.wait_until(Duration::from_secs(times.setup))?;
-        rig.link.reset()?;
-        let mut scheduler: Box<dyn Scheduler> = match policy.rival {
-            Some(rival) => {
-                let placer = Placer { hosts: scenario.hosts, seed, rotation: *rotation };
-                Box::new(Plain::new(rig, rival, placer)?)
+    pub fn hosts_of(&self, block: usize) -> Range<usize> {
+        block * self.scenario.hosts..(block + 1) * self.scenario.hosts
+    }
+
+    pub fn callers(&self) -> u16 {
+        self.setting.callers.unwrap_or(self.scenario.callers)
+    }
+
+    /// The slack that the services' job files promise.
+    pub fn slack(&self) -> f64 {
+        match self.part.policy {
+            Policy::Tailbound { slack: Some(slack), .. } => slack,
+            _ => self.setting.slacks[0],
+        }
+    }
+
+    pub fn target(&self, service: usize, slack: f64) -> Target {
+        let looser = self.scenario.services[service].traffic.as_ref().map_or(1.0, |it| it.looser);
+        // Nothing judges a run that has no calibration.
+        let own = self.calibration.own_p99_us.get(service).copied().unwrap_or(1000);
+        let latency = Duration::from_micros((own as f64 * slack * looser).ceil() as u64);
+        Target { quantile: Quantile::P99, latency }
+    }
+
+    /// When a host is lost, in seconds from [`Self::zero`].
+    pub fn loss(&self) -> Option<f64> {
+        let is_due = self.setting.lose_host && !self.part.policy.calibrates();
+        is_due.then_some((self.setting.seconds / 3) as f64)
+    }
+
+    pub fn traffic_at(&self) -> Duration {
+        Duration::from_secs(self.start + self.lead)
+    }
+
+    /// When scoring starts. Records give their times in seconds from here.
+    pub fn zero(&self) -> Duration {
+        self.traffic_at() + Duration::from_secs(WARM_SECONDS)
+    }
+
+    pub fn end(&self) -> Duration {
+        self.zero() + Duration::from_secs(self.setting.seconds)
+    }
+
+    /// Seconds since [`Self::zero`], to the millisecond.
+    pub fn now(&self) -> f64 {
+        ((Clock::now().as_secs_f64() - self.zero().as_secs_f64()) * 1e3).round() / 1e3
+    }
+}
+
+/// The addresses of one part's machines.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Machines {
+    pub hosts: Vec<IpAddr>,
+    pub clients: Vec<IpAddr>,
+    pub controls: Vec<IpAddr>,
+}
+
+impl Machines {
+    /// Control machines come last, so that parts can swap their hosts and clients exactly.
+    pub fn deal(all: &[IpAddr], parts: &[Part], block_hosts: usize) -> Result<Vec<Self>> {
+        let needed: usize = parts.iter().map(|p| p.blocks * (block_hosts + 1) + p.controls()).sum();
+        ensure!(all.len() >= needed, "these parts need {needed} machines, not {}", all.len());
+        let (mut left, mut dealt) = (all.iter().copied(), vec![Self::default(); parts.len()]);
+        for (part, machines) in parts.iter().zip(&mut dealt) {
+            for _ in 0..part.blocks {
+                machines.clients.extend(left.next());
+                machines.hosts.extend(left.by_ref().take(block_hosts));
             }
-            None => {
-                let logs = self.options.out.join(&stem);
-                let program = policy.program.as_ref().unwrap_or(&rig.program);
-                Box::new(Tailbound::new(
-                    rig,
-                    program,
-                    scenario.hosts,
-                    self.meeting.as_ref(),
-                    &logs,
-                )?)
-            }
-        };
-        let mut segment = Segment { rig, scenario, part, without: policy.without, seed, times };
-        let measured = segment.run(&mut *scheduler)?;
-        let (trial, part, host_cpus) = (self.key.clone(), part.clone(), rig.cpus.count());
-        let start = segment.times.measure;
-        let record = Record { trial, part, host: rig.host, host_cpus, start, measured };
-        record.write(&self.options.out, &stem)?;
-        Ok(record)
+        }
+        for (part, machines) in parts.iter().zip(&mut dealt) {
+            machines.controls.extend(left.by_ref().take(part.controls()));
+        }
+        Ok(dealt)
+    }
+
+    pub fn role(&self, address: IpAddr) -> Option<Role> {
+        let among = |list: &[IpAddr]| list.iter().position(|&it| it == address);
+        (among(&self.hosts).map(Role::Host))
+            .or(among(&self.clients).map(Role::Client))
+            .or(among(&self.controls).map(Role::Control))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rivals::tests::window;
 
     #[test]
-    fn a_services_own_tail_is_that_of_its_bursts_and_not_of_a_stall() {
-        let seconds = [vec![window(5000, 1); 24], vec![window(100, 4); 5], vec![window(100, 90)]];
-        let own = own_tail(&seconds.concat()).unwrap();
-        assert!((3900..4100).contains(&own.as_micros()), "{own:?}");
+    fn a_policy_is_read_as_it_is_written() {
+        for text in ["idle", "pools=5", "tailbound-alone", "tailbound@1.2=/opt/a@b/tailbound"] {
+            assert_eq!(text.parse::<Policy>().unwrap().to_string(), text);
+        }
+        for bad in ["pools=", "idle@2", "tailbound@0", "tailbound@NaN", "nomad"] {
+            assert!(bad.parse::<Policy>().is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn swapped_parts_trade_their_machines_exactly() {
+        let all: Vec<IpAddr> = (0..7).map(|last| [192, 0, 2, last].into()).collect();
+        let deal = |order: [&str; 2]| Machines::deal(&all, &order.map(|p| p.parse().unwrap()), 2);
+        let before = deal(["tailbound", "pools=1"]).unwrap();
+        let after = deal(["pools=1", "tailbound"]).unwrap();
+
+        assert_eq!((&before[0].hosts, &before[1].hosts), (&after[0].hosts, &after[1].hosts));
+        assert_eq!(after[1].role(all[6]), Some(Role::Control(0)));
+        assert_eq!(after[1].role(all[5]), Some(Role::Host(1)));
+        let short = deal(["tailbound:3", "alone"]).unwrap_err();
+        assert_eq!(short.to_string(), "these parts need 15 machines, not 7");
     }
 }

@@ -27,9 +27,7 @@ enum Tool {
 #[derive(Subcommand)]
 enum Bench {
     #[command(flatten)]
-    Hosts(tailbound_bench::Bench),
-    #[command(flatten)]
-    Cell(tailbound_cell::Command),
+    Harvest(tailbound_bench::Command),
     /// Time how soon a promise holds again after a surge, a sick host or a lost zone
     Recovery(tailbound_recovery::Options),
 }
@@ -46,8 +44,7 @@ fn main() -> ExitCode {
     }
     tailbound::start_logging();
     tailbound::exit_code(match Tool::parse_from(words) {
-        Tool::Bench(Bench::Hosts(command)) => tailbound_bench::run(command),
-        Tool::Bench(Bench::Cell(command)) => tailbound_cell::run(command),
+        Tool::Bench(Bench::Harvest(command)) => tailbound_bench::run(command),
         Tool::Bench(Bench::Recovery(options)) => tailbound_recovery::run(&options),
         Tool::Admission(command) => tailbound_admission::run(command),
         Tool::Scale(command) => tailbound_scale::run(command),

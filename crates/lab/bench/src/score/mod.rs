@@ -1,54 +1,61 @@
-//! `lab bench score`: from the machines' records to verdicts, a table and a plot.
+//! Scores records: which runs are `void`, whether `promises` held, and what `work` was finished.
 
-mod gather;
-mod plot;
+mod ideal;
+mod promises;
 mod report;
 mod verdict;
+pub(crate) mod void;
+mod work;
 
-use std::{
-    fs,
-    io::{self, ErrorKind},
-    path::PathBuf,
-};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
-use crate::record::Record;
+use crate::record::{self, Gathered, Record};
 
 /// The flags of `lab bench score`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
-    /// Folders with the records of every machine.
-    #[arg(default_value = "target/bench")]
-    records: Vec<PathBuf>,
-    /// Also show each promise and each batch job.
+    /// The records of one comparison, at any depth. They must include a run of `alone`.
+    folder: PathBuf,
+    /// Score the void runs too, to see what leaving them out changes.
     #[arg(long)]
-    detail: bool,
-    /// Show each second of the runs under this policy, of those without batch work (`alone`), or without services (`reference`).
-    #[arg(long, value_name = "POLICY")]
-    timeline: Option<String>,
-    /// Write an SVG plot of harvest against bad windows.
-    #[arg(long, value_name = "FILE")]
-    plot: Option<PathBuf>,
+    with_void: bool,
+    /// Print no scores, but a line of JSON for each batch task, with its attempts.
+    #[arg(long)]
+    tasks: bool,
 }
 
 pub(crate) fn run(options: &Options) -> Result<()> {
-    let trials = gather::trials(Record::read_all(&options.records)?)?;
-    ensure!(!trials.is_empty(), "found no complete run");
-    let verdicts = verdict::judge(&trials);
-    if let Some(path) = &options.plot {
-        fs::write(path, plot::svg(&verdicts))
-            .with_context(|| format!("writing {}", path.display()))?;
-    }
-    let out = &mut io::stdout().lock();
-    let printed = match &options.timeline {
-        Some(policy) => report::timeline(out, &trials, policy),
-        None => report::table(out, &verdicts, options.detail),
+    let mut runs = record::gather(&options.folder)?;
+    runs.retain(|it| !it.run.part.policy.calibrates());
+    ensure!(!runs.is_empty(), "{} holds no runs to score", options.folder.display());
+    let terms = |Gathered { run, .. }: &Gathered| {
+        (run.scenario.clone(), run.setting.clone(), run.calibration.clone())
     };
-    Ok(printed
-        .or_else(|error| if error.kind() == ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })?)
+    ensure!(
+        runs.iter().all(|run| terms(run) == terms(&runs[0])),
+        "the runs differ in their scenario, flags or calibration, so they cannot be compared"
+    );
+    if options.tasks {
+        runs.iter().for_each(work::print_tasks);
+    } else {
+        report::print(&runs, options.with_void);
+    }
+    Ok(())
 }
 
-pub(crate) fn print(records: Vec<Record>) -> Result<()> {
-    Ok(report::table(&mut io::stdout(), &verdict::judge(&gather::trials(records)?), true)?)
+/// Scores the records in one folder.
+pub(crate) fn print(folder: &Path, with_void: bool) -> Result<()> {
+    run(&Options { folder: folder.into(), with_void, tasks: false })
+}
+
+fn busy_share<'a>(machines: impl Iterator<Item = &'a Record>) -> f64 {
+    mean(machines.map(|it| mean(it.vitals.iter().map(|v| v.busy as f64)) / (100 * it.cpus) as f64))
+}
+
+/// Of nothing, 0.
+pub(crate) fn mean(values: impl Iterator<Item = f64>) -> f64 {
+    let (sum, count) = values.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
+    sum / f64::max(count, 1.0)
 }

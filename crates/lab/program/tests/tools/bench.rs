@@ -1,41 +1,65 @@
-//! The harvest benchmark from end to end, with the real `ip`, `tc` and `nft`. It needs root.
+//! The harvest benchmark from end to end, with the real HAProxy and gateway. It needs root.
 
 use std::{fs, process::Command};
 
-use crate::PROGRAM;
+use serde_json::Value;
 
-/// The target is so loose, and the delay so long, that the verdicts do not depend on the machine.
+/// It needs nothing from the kit.
 const SCENARIO: &str = r#"
-    name = "trial"
-    about = "One promise that is easy to keep, and one that cannot be kept."
+    about = "A page, beside a writer"
     hosts = 1
-    service = [
-        { name = "easy", flags = "", promise = "p50 < 900ms at 50 rps", cpu = 0.1 },
-        { name = "slow", flags = "--delay 30ms", promise = "p50 < 20ms at 50 rps", cpu = 0.1 },
-    ]
-    batch = [{ name = "upload", flags = "--kind network" }]
+    host_cpus = 1
+    callers = 2
+    batch_cores = { backlog = 1, two_thirds = 0.5 }
+    longest_seconds = 6
+    widest = 2
+
+    [[service]]
+    name = "assets"
+    program = "nginx"
+    cpu = 0.2
+    max_replicas = 2
+    traffic = { rate = 100, low = 1 }
+
+    [[batch]]
+    name = "backup"
+    share = 1
+    unit_seconds = 5
 "#;
 
+/// A busy machine may make any run void or late, so this checks what was done and not how fast.
 #[test]
-fn a_run_judges_tailbound_and_a_rival_and_leaves_no_link() {
-    let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("trial.toml"), SCENARIO).unwrap();
-    let cpus = tailbound_isolation::CpuSet::allowed().unwrap().to_string();
-    // The ports of higher lanes are among those that clusters and their tasks pick from.
-    let lane = (std::process::id() % 36 + 10).to_string();
-    let lab = |line: &str| {
-        let mut command = Command::new(PROGRAM);
-        let output = command.args(line.split(' ')).current_dir(&dir).output().unwrap();
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap()
+fn a_comparison_calibrates_and_runs_each_policy_through_its_proxies() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("small.toml"), SCENARIO).unwrap();
+    let bench = |line: &str| {
+        let mut command = Command::new(crate::PROGRAM);
+        command.arg("bench").args(line.split(' ')).current_dir(&folder).output().unwrap()
     };
+    let run = "run small.toml --kit=/nowhere --out=out --overlap --with-void --rounds=1";
+    let ran = bench(&format!("{run} --seconds=5 --slacks=1000 --policies=idle,tailbound"));
+    assert!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
+    assert_eq!(bench("score out --with-void").stdout, ran.stdout);
 
-    let flags = format!("--seconds 3 --alone-seconds 1 --cpus {cpus} --lane {lane}");
-    let printed = lab(&format!("lab bench run trial.toml --policy tailbound,floor {flags}"));
-    assert_eq!(printed.matches("- easy holds").count(), 2, "{printed}");
-    assert_eq!(printed.matches("- slow BROKEN").count(), 2, "{printed}");
-    assert_eq!(lab("lab bench score --detail"), printed);
-    // Unlike /sys/class/net, this lists the links of the test's own network namespace.
-    let links = fs::read_to_string("/proc/self/net/dev").unwrap();
-    assert!(!links.contains(&format!("tb-bench{lane}:")), "{links}");
+    let files = fs::read_dir(folder.path().join("out")).unwrap().map(|it| it.unwrap().path());
+    let files = files.filter(|file| file.extension().is_some_and(|ending| ending == "json"));
+    let read = |file| serde_json::from_slice::<Value>(&fs::read(file).unwrap()).unwrap();
+    let records = Vec::from_iter(files.map(read));
+    let of = |role| Vec::from_iter(records.iter().filter(|it| it["role"].get(role).is_some()));
+    assert_eq!([of("Client").len(), of("Host").len(), of("Control").len()], [2, 2, 1]);
+    for client in of("Client") {
+        let seconds = client["seen"]["services"][0]["seconds"].as_array().unwrap();
+        let sum = |field: &str| seconds.iter().map(|it| it[field].as_u64().unwrap()).sum::<u64>();
+        assert!(sum("count") > 300 && sum("failed") < sum("count"), "{client}");
+        assert_eq!(client["seen"]["refusals"], Value::Array(Vec::new()));
+    }
+    for host in of("Host") {
+        assert!(!host["seen"]["attempts"].as_array().unwrap().is_empty(), "{host}");
+        // A unit writes over 80 MB, which the modelled disk cannot take faster.
+        let unit = host["run"]["calibration"]["units"][0]["seconds"].as_f64().unwrap();
+        assert!(unit > 0.2, "{host}");
+    }
+
+    let other = bench(&format!("{run} --seconds=6"));
+    assert!(String::from_utf8_lossy(&other.stderr).contains("holds another comparison"));
 }

@@ -4,7 +4,6 @@ mod bench;
 mod chaos;
 #[path = "../fault_run/mod.rs"]
 mod fault_run;
-mod local_cell;
 mod recovery;
 mod scale;
 

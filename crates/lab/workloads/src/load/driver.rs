@@ -72,8 +72,11 @@ impl<'a> Driver<'a> {
 
     fn route(&mut self, now: Duration) {
         let shared = self.shared;
-        let replicas = shared.replicas.lock();
+        let (replicas, mut lags) = (shared.replicas.lock(), shared.lags.lock());
         while let Some(request) = self.arrivals.pop(now) {
+            let second = request.due.as_secs() as usize;
+            lags.resize(second + 1, Duration::ZERO);
+            lags[second] = lags[second].max(now - request.due);
             match self.arrivals.replica(request, replicas.len()).map(|index| replicas[index]) {
                 Some(Some(replica)) => {
                     self.pools.entry(replica).or_default().waiting.push_back(request)

@@ -28,6 +28,7 @@ struct Shared {
     /// Requests due after this are not sent.
     end: Mutex<Duration>,
     windows: Mutex<Vec<Summary>>,
+    lags: Mutex<Vec<Duration>>,
 }
 
 /// Sends a [`Plan`] from a thread of its own, until it is finished or dropped.
@@ -48,7 +49,8 @@ impl Client {
     pub fn start_share(plan: Plan, replicas: Vec<Option<SocketAddr>>) -> Self {
         crate::stalls::reserve_descriptors();
         let (replicas, end) = (Mutex::new(replicas), Mutex::new(Duration::MAX));
-        let shared = Arc::new(Shared { replicas, end, windows: Mutex::default() });
+        let (windows, lags) = Default::default();
+        let shared = Arc::new(Shared { replicas, end, windows, lags });
         let (started, theirs) = (Instant::now(), Arc::clone(&shared));
         let thread = thread::spawn(move || driver::Driver::new(&plan, &theirs, started).run());
         Self { started, shared, thread: Some(thread) }
@@ -72,6 +74,11 @@ impl Client {
     /// [`Self::windows`] without the first `skip`.
     pub fn windows_from(&self, skip: usize) -> Vec<Summary> {
         self.shared.windows.lock().iter().skip(skip).cloned().collect()
+    }
+
+    /// For each second since the start, the longest that the client itself was late with a request.
+    pub fn lags(&self) -> Vec<Duration> {
+        self.shared.lags.lock().clone()
     }
 
     /// Sends nothing that is due more than `time` after the start.

@@ -1,0 +1,3 @@
+#!/bin/bash
+# memcached.
+exec memcached --listen="$TAILBOUND_HOST_ADDRESS" --port="$PORT" --threads=2

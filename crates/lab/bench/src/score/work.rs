@@ -1,0 +1,205 @@
+//! The batch work of a policy's runs: what was finished, what was lost, and how long it took.
+
+use std::collections::BTreeMap;
+
+use super::{ideal, mean};
+use crate::{
+    jobs::{self, Job},
+    record::{Attempt, Gathered, Reference, Silence},
+    trial::Role,
+};
+
+/// Times to finish are taken of the tasks that would end this long before the run does if they ran
+/// alone. One that is unfinished even so counts as ending with the run.
+const SPARE_SECONDS: f64 = 45.0;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct KindWork {
+    /// In CPU seconds with no services, as are the next three.
+    pub finished: f64,
+    pub possible: f64,
+    /// By attempts that were started again. Each also lost half a unit that was under way.
+    pub lost: f64,
+    /// By attempts that the end of the run cut short.
+    pub unfinished: f64,
+    /// The seconds from each attempt's start to its end, and how long their units take alone.
+    pub held: f64,
+    pub needed: f64,
+    pub restarts: u64,
+    pub wrong: u64,
+    /// For each task, the time from its submission to its end, over its time alone.
+    pub stretches: Vec<f64>,
+}
+
+impl KindWork {
+    pub fn harvest(&self) -> f64 {
+        (self.finished / self.possible).min(1.0)
+    }
+}
+
+pub(super) struct Work {
+    pub kinds: Vec<KindWork>,
+}
+
+impl Work {
+    /// `left` is the share of the CPUs that the services leave when alone.
+    pub fn of(runs: &[&Gathered], left: f64) -> Self {
+        let mut kinds = vec![KindWork::default(); runs[0].run.scenario.kinds.len()];
+        for &gathered in runs {
+            let (run, units) = (&gathered.run, &gathered.run.calibration.units);
+            let (jobs, seconds) = (jobs::list(run), run.setting.seconds as f64);
+            let cores = mean(gathered.hosts().map(|host| host.cpus as f64)) * run.hosts() as f64;
+            let alone = ideal::finished(&jobs, units, cores, seconds);
+            for ((kind, alone), unit) in kinds.iter_mut().zip(alone).zip(units) {
+                kind.possible += alone * unit.cpu_seconds * left;
+            }
+
+            let (attempts, deaths) = (attempts(gathered), deaths(gathered));
+            for job in &jobs {
+                for index in 0..job.tasks {
+                    let tried =
+                        attempts.get(&(job.name.as_str(), index)).map_or(&[][..], Vec::as_slice);
+                    kinds[job.kind].add(job, tried, &units[job.kind], seconds, &deaths);
+                }
+            }
+        }
+        Self { kinds }
+    }
+
+    pub fn harvest(&self) -> f64 {
+        mean(self.kinds.iter().filter(|kind| kind.possible > 0.0).map(KindWork::harvest))
+    }
+
+    pub fn sum(&self, part: fn(&KindWork) -> f64) -> f64 {
+        self.kinds.iter().map(part).sum()
+    }
+}
+
+/// An attempt, and its host.
+type Tried<'a> = (&'a Attempt, Role);
+
+impl KindWork {
+    /// `tried` is in order of start.
+    fn add(&mut self, job: &Job, tried: &[Tried], unit: &Reference, seconds: f64, deaths: &Deaths) {
+        let is_right = |attempt: &Attempt| attempt.results.iter().all(|it| *it == unit.result);
+        self.wrong += tried.iter().filter(|(attempt, _)| !is_right(attempt)).count() as u64;
+        let whole = tried.iter().filter(|(it, host)| {
+            // A result that could not leave its host does not count.
+            it.units == job.units
+                && is_right(it)
+                && it.last <= seconds
+                && !deaths.cut_off(*host, it.last)
+        });
+        let end = whole.map(|(attempt, _)| attempt.last).reduce(f64::min);
+        if end.is_some() {
+            self.finished += f64::from(job.units) * unit.cpu_seconds;
+        }
+        for (attempt, host) in tried.iter().rev().skip(1) {
+            if attempt.units < job.units && !deaths.cut_off(*host, attempt.last) {
+                self.lost += (f64::from(attempt.units) + 0.5) * unit.cpu_seconds;
+                self.restarts += 1;
+            }
+        }
+        for (at, (attempt, host)) in tried.iter().enumerate() {
+            let is_cut_short = at + 1 == tried.len() && end.is_none();
+            let is_running = is_cut_short && !deaths.cut_off(*host, attempt.last);
+            // Units are reported for a moment after the end, too.
+            self.held += attempt.last.max(if is_running { seconds } else { 0.0 }) - attempt.start;
+            self.needed += f64::from(attempt.units) * unit.seconds;
+            if is_running {
+                self.unfinished += f64::from(attempt.units) * unit.cpu_seconds;
+            }
+        }
+        let alone = f64::from(job.units) * unit.seconds;
+        if job.at + alone + SPARE_SECONDS <= seconds {
+            self.stretches.push((end.unwrap_or(seconds) - job.at) / alone);
+        }
+    }
+}
+
+struct Deaths(Vec<Silence>);
+
+impl Deaths {
+    /// A returning host needs a moment to hear that its tasks were replaced.
+    fn cut_off(&self, host: Role, at: f64) -> bool {
+        self.0.iter().any(|it| it.of == host && (it.from..it.until + 3.0).contains(&at))
+    }
+}
+
+fn deaths(run: &Gathered) -> Deaths {
+    Deaths(run.all(|seen| &seen.silences).copied().collect())
+}
+
+fn attempts(run: &Gathered) -> BTreeMap<(&str, usize), Vec<Tried<'_>>> {
+    let mut all: Vec<Tried> =
+        run.hosts().flat_map(|host| host.seen.attempts.iter().map(|it| (it, host.role))).collect();
+    all.sort_by(|a, b| a.0.start.total_cmp(&b.0.start));
+    let mut attempts = BTreeMap::<_, Vec<_>>::new();
+    for tried in all {
+        attempts.entry((tried.0.job.as_str(), tried.0.index)).or_default().push(tried);
+    }
+    attempts
+}
+
+pub(super) fn print_tasks(gathered: &Gathered) {
+    let (run, attempts) = (&gathered.run, attempts(gathered));
+    let units = &run.calibration.units;
+    for job in jobs::list(run) {
+        for index in 0..job.tasks {
+            let task = serde_json::json!({
+                "run": (run.start, run.position),
+                "policy": run.part.policy.to_string(),
+                "job": job.name,
+                "kind": run.scenario.kinds[job.kind].name,
+                "submitted": job.at,
+                "units": job.units,
+                "alone": f64::from(job.units) * units[job.kind].seconds,
+                "attempts": attempts.get(&(job.name.as_str(), index)).unwrap_or(&Vec::new()),
+            });
+            println!("{task}");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One task of ten units, submitted at 5 s, with attempts of (last, units, result) on hosts 0, 1...
+    fn score(tried: &[(f64, u32, &str)], deaths: &[Silence]) -> KindWork {
+        let job = Job { name: String::new(), at: 5.0, kind: 0, tasks: 1, units: 10 };
+        let unit = Reference { seconds: 1.0, cpu_seconds: 0.5, result: "right".into() };
+        let attempt = |&(last, units, result): &(f64, u32, &str)| Attempt {
+            last,
+            units,
+            results: vec![result.into()],
+            ..Attempt::default()
+        };
+        let attempts: Vec<_> = tried.iter().map(attempt).collect();
+        let tried: Vec<_> = attempts.iter().zip((0..).map(Role::Host)).collect();
+        let mut work = KindWork::default();
+        work.add(&job, &tried, &unit, 100.0, &Deaths(deaths.into()));
+        work
+    }
+
+    #[test]
+    fn a_killed_attempt_is_lost_work_unless_its_host_died() {
+        let tried = [(10.0, 4, "right"), (25.0, 10, "right")];
+        let work = score(&tried, &[]);
+        assert_eq!(
+            (work.finished, work.lost, work.restarts, work.stretches),
+            (5.0, 2.25, 1, vec![2.0])
+        );
+        let work = score(&tried, &[Silence { of: Role::Host(0), from: 9.0, until: 50.0 }]);
+        assert_eq!((work.finished, work.lost), (5.0, 0.0));
+    }
+
+    #[test]
+    fn wrong_late_partial_and_repeated_results_earn_nothing() {
+        let wrong = score(&[(20.0, 10, "wrong")], &[]);
+        assert_eq!((wrong.finished, wrong.wrong, wrong.stretches), (0.0, 1, vec![9.5]));
+        assert_eq!(score(&[(101.0, 10, "right")], &[]).finished, 0.0);
+        assert_eq!(score(&[(20.0, 9, "right")], &[]).finished, 0.0);
+        assert_eq!(score(&[(20.0, 10, "right"), (40.0, 10, "right")], &[]).finished, 5.0);
+    }
+}

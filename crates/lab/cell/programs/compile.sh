@@ -1,6 +1,0 @@
-#!/bin/bash
-# Compiles and runs a C program.
-# shellcheck source=crates/lab/cell/programs/task.sh
-. "${0%/*}/task.sh"
-unit() { gcc -O2 -pipe "$inputs/program.c" -o program && ./program; }
-repeat

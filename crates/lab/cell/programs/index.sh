@@ -1,6 +1,0 @@
-#!/bin/bash
-# Builds a large index in Node.js.
-# shellcheck source=crates/lab/cell/programs/task.sh
-. "${0%/*}/task.sh"
-unit() { node "$here/index.js" "$inputs/rows.csv"; }
-repeat

@@ -1,4 +1,0 @@
-#!/bin/bash
-# PostgreSQL, on a copy of the prepared database.
-[ -d data ] || { cp -r "${0%/*}/../inputs/database" data && chmod 700 data; }
-exec postgres -D data -h "$TAILBOUND_HOST_ADDRESS" -p "$PORT_MAIN" -k '' -c max_connections=200

@@ -1,3 +1,0 @@
-#!/bin/bash
-# Redis, in memory only.
-exec redis-server --bind "$TAILBOUND_HOST_ADDRESS" --port "$PORT_MAIN" --save '' --protected-mode no
