@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::Path};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -35,15 +35,7 @@ impl Calibration {
         };
         let (speeds, tails) = (latest(Policy::BatchSpeeds)?, latest(Policy::OwnTails)?);
         let mut own_p99_us = vec![0; scenario.services.len()];
-        for (index, service) in scenario.promised() {
-            let seconds = || tails.served(index).flat_map(|served| &served.seconds);
-            let failed: u64 = seconds().map(|second| second.failed).sum();
-            let count: u64 = seconds().map(|second| second.count).sum();
-            ensure!(
-                failed * 1000 < count,
-                "{failed} of {count} requests to {} failed",
-                service.name
-            );
+        for (index, _) in scenario.promised() {
             own_p99_us[index] = mean(tails.served(index).map(|it| it.p99_us as f64)) as u64;
         }
         let units = (0..scenario.kinds.len()).map(|kind| unit(speeds, kind));

@@ -47,7 +47,7 @@ pub(crate) fn list(run: &Run) -> Vec<Job> {
                 at: (random.random::<f64>() * span - head_start).max(0.0),
                 kind: index,
                 tasks,
-                units: (length / kind.unit_seconds).ceil() as u32,
+                units: (length / run.calibration.units[index].seconds).ceil() as u32,
             });
         }
     }
@@ -69,7 +69,7 @@ pub(crate) mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::{scenario::Scenario, trial::Setting};
+    use crate::{calibration::Calibration, record::Reference, scenario::Scenario, trial::Setting};
 
     pub fn run(part: &str, load: Load) -> Run {
         let (scenario, part) = (Scenario::find("harbor").unwrap(), part.parse().unwrap());
@@ -81,7 +81,8 @@ pub(crate) mod tests {
             shared_disk: false,
             lose_host: false,
         };
-        let calibration = Default::default();
+        let units = vec![Reference { seconds: 0.5, ..Reference::default() }; 6];
+        let calibration = Calibration { units, ..Calibration::default() };
         Run { scenario, setting, calibration, seed: 1, start: 0, lead: 0, position: 0, part }
     }
 
@@ -92,7 +93,7 @@ pub(crate) mod tests {
         assert_eq!(jobs, list(&run("labels:4", Load::TwoThirds)));
         assert_eq!(jobs.iter().map(|job| &job.name).collect::<BTreeSet<_>>().len(), jobs.len());
 
-        let length = |job: &Job| f64::from(job.units) * ours.scenario.kinds[job.kind].unit_seconds;
+        let length = |job: &Job| f64::from(job.units) * ours.calibration.units[job.kind].seconds;
         let mut work: Vec<f64> = jobs.iter().map(|job| length(job) * job.tasks as f64).collect();
         work.sort_by(|a, b| b.total_cmp(a));
         let total: f64 = work.iter().sum();

@@ -19,7 +19,7 @@ use crate::{
     meter::Meter,
     programs::Programs,
     pulse::{self, Listener},
-    record::{Record, Seen, Vital},
+    record::{Record, Reference, Seen, Vital},
     rival,
     scenario::Scenario,
     trial::{Machines, Part, Policy, Role, Run, Setting},
@@ -153,11 +153,14 @@ impl Machine {
     }
 
     fn time_batch_work(&self) -> Result<Seen> {
-        let Role::Host(_) = self.role else { return Ok(Seen::default()) };
+        let Role::Host(host) = self.role else { return Ok(Seen::default()) };
         self.programs.install()?;
-        let meter = Meter::start(self)?;
-        let kinds = 0..self.run.scenario.kinds.len();
-        let references = kinds.map(|kind| meter.reference(self, kind)).collect::<Result<_>>()?;
+        let (meter, kinds) = (Meter::start(self)?, self.run.scenario.kinds.len());
+        let mut references = vec![Reference::default(); kinds];
+        // Hosts may share a memory bus, so each starts with another kind.
+        for kind in (host..host + kinds).map(|turn| turn % kinds) {
+            references[kind] = meter.reference(self, kind)?;
+        }
         Ok(Seen { references, ..Seen::default() })
     }
 

@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 
 use crate::{
@@ -73,35 +73,26 @@ impl Meter {
         mem::take(&mut *self.0.lock()).into_values().map(|heard| heard.attempt).collect()
     }
 
-    /// Runs one kind on every CPU at once, as a host with no services would.
+    /// Runs one task of a kind, while the host has nothing else to do.
     pub fn reference(&self, machine: &Machine, kind: usize) -> Result<Reference> {
-        let (copies, name) = (machine.cpus.count(), &machine.run.scenario.kinds[kind].name);
-        let job = Job { name: name.clone(), at: 0.0, kind, tasks: copies, units: REFERENCE_UNITS };
+        let name = &machine.run.scenario.kinds[kind].name;
+        let job = Job { name: name.clone(), at: 0.0, kind, tasks: 1, units: REFERENCE_UNITS };
         let (spec, cpu_before) = (machine.programs.batch(&machine.run, &job)?, children_cpu());
-        let mut running = Vec::new();
-        for index in 0..copies {
-            let (mut command, folder) = machine.programs.task(&spec, index, machine.address)?;
-            running.push((command.spawn()?, folder));
-        }
-        for (process, _folder) in &mut running {
-            let status = process.wait()?;
-            ensure!(status.success(), "{name} failed when run alone ({status})");
-        }
-        let units = copies as u32 * REFERENCE_UNITS;
-        while self.0.lock().values().map(|heard| heard.attempt.units).sum::<u32>() < units {
+        let (mut command, _folder) = machine.programs.task(&spec, 0, machine.address)?;
+        let status = command.status()?;
+        ensure!(status.success(), "{name} failed when run alone ({status})");
+        let is_whole = |heard: &Heard| heard.attempt.units == REFERENCE_UNITS;
+        while !self.0.lock().values().any(is_whole) {
             machine.pause()?;
         }
 
-        let heard = Vec::from_iter(mem::take(&mut *self.0.lock()).into_values());
-        let results = &heard[0].attempt.results;
-        let agree = results.len() == 1 && heard.iter().all(|it| it.attempt.results == *results);
-        ensure!(agree, "{name} gave different results when run alone");
-        let since = |from: fn(&Heard) -> f64| {
-            heard.iter().map(|it| it.attempt.last - from(it)).sum::<f64>()
+        let (_, Heard { attempt, first_unit }) = self.0.lock().pop_first().expect("it was heard");
+        let [result] = &attempt.results[..] else {
+            bail!("{name} gave different results when run alone");
         };
-        let seconds = since(|it| it.first_unit) / f64::from(units - copies as u32);
-        let cores = (children_cpu() - cpu_before) / since(|it| it.attempt.start);
-        Ok(Reference { seconds, cpu_seconds: seconds * cores.min(1.0), result: results[0].clone() })
+        let seconds = (attempt.last - first_unit) / f64::from(REFERENCE_UNITS - 1);
+        let cores = (children_cpu() - cpu_before) / (attempt.last - attempt.start);
+        Ok(Reference { seconds, cpu_seconds: seconds * cores.min(1.0), result: result.clone() })
     }
 }
 

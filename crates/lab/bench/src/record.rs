@@ -36,7 +36,7 @@ pub(crate) struct Vital {
     pub stolen: u64,
 }
 
-/// A unit of work on a host with no services, and one copy of it on each CPU.
+/// A unit of work on a host that runs nothing else.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Reference {
     pub seconds: f64,

@@ -25,6 +25,8 @@ pub(crate) struct Scenario {
     pub host_cpus: usize,
     /// The default of `--callers`.
     pub callers: u16,
+    /// Of traffic before the first batch job, which is not scored.
+    pub warm_seconds: u64,
     pub batch_cores: Offers,
     /// Of a task, alone.
     pub longest_seconds: f64,
@@ -95,8 +97,6 @@ pub(crate) struct Kind {
     pub name: String,
     /// Its weight in the work that is offered.
     pub share: f64,
-    /// About how long a unit takes. It only sizes the jobs; scoring uses measured times.
-    pub unit_seconds: f64,
     /// An operator's label, which Tailbound is never told.
     pub harms: Option<String>,
 }
@@ -157,8 +157,8 @@ impl Scenario {
         ensure!(self.hosts > 0 && self.host_cpus > 0, "it needs a host with a CPU");
         ensure!(!self.kinds.is_empty(), "it needs a kind of batch work");
         ensure!(self.promised().next().is_some(), "it needs a service with traffic");
-        for Kind { name, share, unit_seconds, .. } in &self.kinds {
-            ensure!(*share > 0.0 && *unit_seconds > 0.0, "share and unit_seconds must be above 0");
+        for Kind { name, share, .. } in &self.kinds {
+            ensure!(*share > 0.0, "the share of {name} must be above 0");
             ensure!(programs::exists(name), "there is no program {name}");
         }
         for service @ Service { name, program, replicas, .. } in &self.services {

@@ -12,7 +12,6 @@ use crate::{
     machine::Machine,
     record::{Second, Served},
     score::mean,
-    trial::WARM_SECONDS,
     vitals,
 };
 
@@ -38,7 +37,7 @@ pub(crate) fn send(machine: &Machine, block: usize, directory: &Directory) -> Re
 
 fn judge(machine: &Machine, block: usize, directory: &Directory) -> Result<Vec<Served>> {
     vitals::confine(machine.cpus.iter().take(1))?;
-    vitals::use_real_time(1).context("taking real-time priority")?;
+    vitals::schedule(libc::SCHED_FIFO, 1).context("taking real-time priority")?;
     let (run, callers) = (&machine.run, Vec::from_iter(callers(machine)));
     let endpoints = |service: usize| match callers[..] {
         [] => directory.lock()[service].clone(),
@@ -68,7 +67,8 @@ fn judge(machine: &Machine, block: usize, directory: &Directory) -> Result<Vec<S
 
     let finish = |(service, targets, client, replicas): (usize, Vec<Target>, Client, Vec<f64>)| {
         let lags = client.lags().into_iter().chain(std::iter::repeat(Duration::ZERO));
-        let windows = client.finish().into_iter().zip(lags).skip(WARM_SECONDS as usize);
+        let windows =
+            client.finish().into_iter().zip(lags).skip(run.scenario.warm_seconds as usize);
         let (mut all, mut seconds) = (Summary::default(), Vec::new());
         for (window, lag) in windows.take(run.setting.seconds as usize) {
             all.merge(&window);

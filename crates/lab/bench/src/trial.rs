@@ -9,8 +9,6 @@ use tailbound_model::{Quantile, Target};
 
 use crate::{calibration::Calibration, clock::Clock, scenario::Scenario};
 
-/// Traffic before the first batch job, which is not scored.
-pub(crate) const WARM_SECONDS: u64 = 15;
 /// A part with this many blocks has three servers and three relays, and a smaller part one of each.
 const REPLICATED_BLOCKS: usize = 3;
 
@@ -70,12 +68,14 @@ impl Setting {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Policy {
-    /// For the calibration: each kind of batch work, with no services.
+    /// For the calibration: one task of each kind, with a host to itself.
     BatchSpeeds,
-    /// For the calibration: the services, with only their declared replicas and no batch work.
+    /// For the calibration: the same as `Alone`, with no targets yet.
     OwnTails,
     /// No batch work.
     Alone,
+    /// No services. Harvest is relative to what this finishes.
+    BatchAlone,
     /// Idle priority, on the least loaded host.
     Idle,
     /// The same, keeping known culprits from known victims.
@@ -94,7 +94,7 @@ pub(crate) enum Policy {
 
 impl Policy {
     pub fn has_batch(&self) -> bool {
-        matches!(self, Self::Idle | Self::Labels | Self::Pools(_))
+        matches!(self, Self::BatchAlone | Self::Idle | Self::Labels | Self::Pools(_))
             || matches!(self, Self::Tailbound { alone: false, .. })
     }
 
@@ -113,6 +113,7 @@ impl fmt::Display for Policy {
             Self::BatchSpeeds => write!(out, "batch-speeds"),
             Self::OwnTails => write!(out, "own-tails"),
             Self::Alone => write!(out, "alone"),
+            Self::BatchAlone => write!(out, "batch-alone"),
             Self::Idle => write!(out, "idle"),
             Self::Labels => write!(out, "labels"),
             Self::Pools(hosts) => write!(out, "pools={hosts}"),
@@ -135,6 +136,7 @@ impl FromStr for Policy {
             ("batch-speeds", None, None) => Self::BatchSpeeds,
             ("own-tails", None, None) => Self::OwnTails,
             ("alone", None, None) => Self::Alone,
+            ("batch-alone", None, None) => Self::BatchAlone,
             ("idle", None, None) => Self::Idle,
             ("labels", None, None) => Self::Labels,
             ("pools", None, Some(hosts)) => Self::Pools(hosts.parse().context("pools=HOSTS")?),
@@ -144,7 +146,9 @@ impl FromStr for Policy {
                 slack: asked.map(slack).transpose()?,
             },
             _ => {
-                bail!("use alone, idle, labels, pools=HOSTS or tailbound[-alone][@SLACK][=PROGRAM]")
+                bail!(
+                    "use alone, batch-alone, idle, labels, pools=HOSTS or tailbound[-alone][@SLACK][=PROGRAM]"
+                )
             }
         })
     }
@@ -245,7 +249,8 @@ impl Run {
 
     /// When a host is lost, in seconds from [`Self::zero`].
     pub fn loss(&self) -> Option<f64> {
-        let is_due = self.setting.lose_host && !self.part.policy.calibrates();
+        let is_spared = self.part.policy.calibrates() || self.part.policy == Policy::BatchAlone;
+        let is_due = self.setting.lose_host && !is_spared;
         is_due.then_some((self.setting.seconds / 3) as f64)
     }
 
@@ -255,7 +260,9 @@ impl Run {
 
     /// When scoring starts. Records give their times in seconds from here.
     pub fn zero(&self) -> Duration {
-        self.traffic_at() + Duration::from_secs(WARM_SECONDS)
+        let warm =
+            if self.part.policy == Policy::BatchAlone { 0 } else { self.scenario.warm_seconds };
+        self.traffic_at() + Duration::from_secs(warm)
     }
 
     pub fn end(&self) -> Duration {

@@ -42,11 +42,9 @@ pub(crate) fn confine(cpus: impl IntoIterator<Item = usize>) -> io::Result<()> {
 }
 
 /// For this thread and whatever it starts.
-pub(crate) fn use_real_time(sched_priority: i32) -> io::Result<()> {
+pub(crate) fn schedule(policy: i32, sched_priority: i32) -> io::Result<()> {
     // SAFETY: the parameter outlives the call.
-    match unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_FIFO, &libc::sched_param { sched_priority })
-    } {
+    match unsafe { libc::sched_setscheduler(0, policy, &libc::sched_param { sched_priority }) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }

@@ -3,6 +3,7 @@
 //! The policies run one after another on the same CPUs, and each round reverses their order. The
 //! benchmark works in namespaces of its own, so its links and mounts end with it.
 
+mod awake;
 mod disk;
 
 use std::{
@@ -17,6 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use awake::Awake;
 use disk::Disk;
 use rustix::{
     process::{Pid, Signal, kill_process, set_parent_process_death_signal},
@@ -49,13 +51,13 @@ const CALIBRATION_SEED: u64 = 0;
 pub struct Options {
     /// A built-in scenario, or a file like one.
     scenario: String,
-    /// What to run in each round: alone, idle, labels, pools=HOSTS, pools (every split that fits),
+    /// What to run in each round: alone, batch-alone, idle, labels, pools=HOSTS, pools (every split that fits),
     /// tailbound and tailbound-alone. `tailbound@2` runs for that slack only, and
     /// `tailbound=PROGRAM` is another build.
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "alone,tailbound,idle,labels,pools,tailbound-alone"
+        default_value = "alone,batch-alone,tailbound,idle,labels,pools,tailbound-alone"
     )]
     policies: Vec<String>,
     #[command(flatten)]
@@ -123,7 +125,7 @@ fn enter_namespaces(kinds: UnshareFlags) -> Result<tempfile::TempDir> {
 fn make_disks(folder: &Path, count: usize, cpus: &[usize]) -> Result<Vec<Disk>> {
     let make = || {
         vitals::confine(cpus.iter().copied())?;
-        vitals::use_real_time(1).context("taking real-time priority")?;
+        vitals::schedule(libc::SCHED_FIFO, 1).context("taking real-time priority")?;
         (0..count).map(|at| Disk::new(&folder.join(at.to_string()))).collect()
     };
     thread::scope(|scope| scope.spawn(make).join().expect("it does not panic"))
@@ -174,11 +176,16 @@ pub(crate) fn run(mut options: Options) -> Result<()> {
         ensure!(is_same, "{} holds another comparison; use another --out", options.out.display());
     }
 
+    // FUSE's library warns of every operation that a disk's file need not have.
+    log::set_max_level(log::LevelFilter::Error);
     let folder = enter_namespaces(UnshareFlags::NEWNET | UnshareFlags::NEWNS)?;
     execute(&mut command("ip link add cell up type bridge"))?;
     let scratch = folder.path().join("scratch");
     fs::create_dir(&scratch)?;
     let disks = make_disks(folder.path(), layout.machines.len(), &layout.disks)?;
+    let hosts = layout.machines[1..=scenario.hosts].concat();
+    let others = [layout.machines.concat(), layout.disks.clone()].concat();
+    let _awake = Awake::keep(&Vec::from_iter(others.into_iter().filter(|it| !hosts.contains(it))));
     let cell = Cell { options, layout, disks, scratch, clock: Clock::new()? };
     cell.prepare(&scenario)?;
 
@@ -210,7 +217,7 @@ impl Cell {
             _ => anyhow::Ok(()),
         };
         let is_new = calibrated().is_err();
-        // Every host runs the same kind at once, which on one disk no mix of jobs would be like.
+        // A unit is timed on a disk of its own.
         if is_new {
             self.run(&Policy::BatchSpeeds, CALIBRATION_SEED)?;
         }

@@ -25,7 +25,7 @@ use crate::{
     record::Seen,
     scenario::MOST_REPLICAS,
     traffic::{self, Directory},
-    trial::Role,
+    trial::{Policy, Role},
 };
 
 const QUEUE_PORT: u16 = 7103;
@@ -34,6 +34,9 @@ const MAX_MESSAGE_BYTES: usize = 1 << 12;
 
 /// Sends one block's traffic, through proxies on this machine.
 pub(crate) fn client(machine: &Machine, block: usize) -> Result<Seen> {
+    if machine.run.part.policy == Policy::BatchAlone {
+        return (block == 0).then(|| deal(machine)).transpose().map(|_| Seen::default());
+    }
     let directory = Directory::new(replicas(machine, block).into());
     let promised = Vec::from_iter(machine.run.scenario.promised().map(|(index, _)| index));
     let threads = if machine.run.callers() == 1 { machine.cpus.count().max(2) - 1 } else { 1 };

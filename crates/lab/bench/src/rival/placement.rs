@@ -13,11 +13,12 @@ pub(super) fn place(run: &Run) -> Vec<Vec<usize>> {
     order.sort_by_key(|(_, service)| service.fears.is_none());
     let (mut load, mut places) = (vec![0.0; scenario.hosts], vec![Vec::new(); order.len()]);
     for (index, service) in order {
-        let (pool, replicas) = match run.part.policy {
-            Policy::OwnTails => (scenario.hosts, service.replicas),
-            Policy::Pools(hosts) => (hosts.clamp(1, scenario.hosts), service.most_replicas()),
-            Policy::Labels => (sheltered(scenario, service), service.most_replicas()),
-            _ => (scenario.hosts, service.most_replicas()),
+        let replicas =
+            if run.part.policy == Policy::BatchAlone { 0 } else { service.most_replicas() };
+        let pool = match run.part.policy {
+            Policy::Pools(hosts) => hosts.clamp(1, scenario.hosts),
+            Policy::Labels => sheltered(scenario, service),
+            _ => scenario.hosts,
         };
         for _ in 0..replicas {
             let own = |host| places[index].iter().filter(|&&it| it == host).count();

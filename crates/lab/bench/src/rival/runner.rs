@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use axum::{Router, body::Bytes, extract::DefaultBodyLimit};
 use tailbound_isolation::{Config, Isolation, TaskGroup, TaskKey};
-use tailbound_model::{JobId, JobSpec, TaskId};
+use tailbound_model::{JobId, JobSpec, Millicores, Resources, TaskId};
 use tempfile::TempDir;
 use tokio::{net::TcpListener, runtime::Runtime};
 
@@ -84,7 +84,7 @@ pub(crate) fn host(machine: &Machine, host: usize) -> Result<()> {
 /// through a proxy on this host.
 fn callees(machine: &Machine, block: usize) -> Result<(Vec<SocketAddr>, Option<Haproxy>)> {
     let (scenario, replicas) = (&machine.run.scenario, super::replicas(machine, block));
-    let mut addresses = Vec::from_iter(replicas.iter().map(|all| all[0]));
+    let mut addresses = Vec::from_iter(replicas.iter().flat_map(|all| all.first().copied()));
     let called = scenario.services.iter().flat_map(|caller| scenario.callees(caller));
     let balanced = called.map(|(index, _)| [index]).filter(|[index]| replicas[*index].len() > 1);
     let (balanced, mut fronts) = (BTreeSet::from_iter(balanced), Vec::new());
@@ -146,7 +146,8 @@ impl Runner {
             committed: task.is_none(),
         };
         let group = self.isolation.task(key);
-        group.create(spec.size())?;
+        // With less weight than its neighbours, a light service would wait out their time slices.
+        group.create(Resources { cpu: Millicores(1000), ..spec.size() })?;
         let joiner = group.joiner()?;
         // SAFETY: joining is async-signal-safe.
         unsafe { command.pre_exec(move || joiner.join()) };

@@ -1,6 +1,5 @@
 //! Scores records: which runs are `void`, whether `promises` held, and what `work` was finished.
 
-mod ideal;
 mod promises;
 mod report;
 mod verdict;
@@ -16,7 +15,7 @@ use crate::record::{self, Gathered, Record};
 /// The flags of `lab bench score`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
-    /// The records of one comparison, at any depth. They must include a run of `alone`.
+    /// The records of one comparison, at any depth. They must include runs of `alone` and `batch-alone`.
     folder: PathBuf,
     /// Score the void runs too, to see what leaving them out changes.
     #[arg(long)]

@@ -29,7 +29,8 @@ pub(super) fn print(all: &[Gathered], with_void: bool) {
 
     let mut policies = BTreeMap::<_, Vec<_>>::new();
     valid().for_each(|it| policies.entry(name_of(&it.run)).or_default().push(it));
-    let entry = |(name, runs): (String, Vec<_>)| Entry { name, work: Work::of(&runs, left), runs };
+    let entry =
+        |(name, runs): (String, Vec<_>)| Entry { name, work: Work::of(&runs, all, left), runs };
     let entries = Vec::from_iter(policies.into_iter().map(entry));
     print_services(run, &entries);
     print_work(&entries, left);
@@ -64,6 +65,10 @@ fn percent(share: f64) -> String {
     format!("{:.1}%", share * 100.0)
 }
 
+fn ratio(ratio: Option<f64>) -> String {
+    ratio.map_or("no batch-alone".into(), |ratio| format!("{ratio:.2}"))
+}
+
 fn services(run: &Run) -> impl Iterator<Item = &str> {
     run.scenario.promised().map(|(_, service)| service.name.as_str())
 }
@@ -84,7 +89,7 @@ fn print_runs(all: &[Gathered], left: f64) {
         "Void",
     ]);
     for gathered in all {
-        let (run, work) = (&gathered.run, Work::of(&[gathered], left));
+        let (run, work) = (&gathered.run, Work::of(&[gathered], all, left));
         let windows = |slack| -> Windows {
             run.scenario.promised().map(|(at, _)| Windows::of(&[gathered], at, slack)).sum()
         };
@@ -96,7 +101,7 @@ fn print_runs(all: &[Gathered], left: f64) {
             Vec::from_iter(bad).join(", "),
             windows(0).count.to_string(),
             format!("{:.0}", work.sum(|kind| kind.finished)),
-            format!("{:.2}", work.harvest()),
+            ratio(work.harvest()),
             stolen.map(percent).join(", "),
             percent(void::lagged_share(gathered)),
             void::reason(gathered).unwrap_or_default().to_owned(),
@@ -108,10 +113,10 @@ fn print_services(run: &Run, entries: &[Entry]) {
     println!("\nEach service's p99 in ms, and its ready replicas, as the runs' means.");
     head(["Policy"].into_iter().chain(services(run)));
     let own = run.scenario.promised().map(|(at, service)| {
-        format!("{:.2}, {}", run.calibration.own_p99_us[at] as f64 / 1e3, service.replicas)
+        format!("{:.2}, {}", run.calibration.own_p99_us[at] as f64 / 1e3, service.most_replicas())
     });
     row([Policy::OwnTails.to_string()].into_iter().chain(own));
-    for Entry { name, runs, .. } in entries {
+    for Entry { name, runs, .. } in entries.iter().filter(|it| *it.policy() != Policy::BatchAlone) {
         row([name.clone()].into_iter().chain(run.scenario.promised().map(|(at, _)| {
             let served = runs.iter().flat_map(|run| run.served(at));
             let p99 = mean(served.clone().map(|it| it.p99_us as f64 / 1e3));
@@ -205,8 +210,8 @@ fn print_verdicts(run: &Run, verdicts: &[Verdict], slack: usize) {
         let cells = [
             entry.name.clone(),
             if *holds { "yes" } else { "no" }.to_owned(),
-            format!("{:.2}", verdict.score()),
-            format!("{:.2}", entry.work.harvest()),
+            ratio(verdict.score()),
+            ratio(entry.work.harvest()),
             format!("{:.0}", entry.finished()),
             saved.unwrap_or_default(),
             format!("{} of {}", judged.bad, judged.count),

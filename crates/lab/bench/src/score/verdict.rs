@@ -15,9 +15,13 @@ impl Entry<'_> {
         &self.runs[0].run.part.policy
     }
 
-    /// A rival is told no target, so its runs count for every slack.
+    /// Whether it has a verdict there. A rival is told no target, so its runs count for every slack.
     pub fn is_for(&self, slack: f64) -> bool {
-        !self.policy().is_tailbound() || self.runs[0].run.slack() == slack
+        match self.policy() {
+            Policy::BatchAlone => false,
+            Policy::Tailbound { .. } => self.runs[0].run.slack() == slack,
+            _ => true,
+        }
     }
 
     /// The CPU seconds that one block finishes in one run.
@@ -46,8 +50,8 @@ impl<'a> Verdict<'a> {
         Self { entry, holds: !refused && promises.iter().all(|(_, holds)| *holds), promises }
     }
 
-    pub fn score(&self) -> f64 {
-        if self.holds { self.entry.work.harvest() } else { 0.0 }
+    pub fn score(&self) -> Option<f64> {
+        if self.holds { self.entry.work.harvest() } else { Some(0.0) }
     }
 }
 

@@ -18,6 +18,8 @@ pub(crate) fn reason(run: &Gathered) -> Option<&'static str> {
     let sets_the_bar = matches!(run.run.part.policy, Policy::Alone | Policy::OwnTails);
     if run.clients().count() < run.run.part.blocks {
         Some("a client left no record")
+    } else if run.run.part.policy == Policy::BatchAlone {
+        None
     } else if run.run.calibration.void.is_some() {
         Some("its calibration is void")
     } else if lagged_share(run) > CLIENT_SHARE {
@@ -26,9 +28,19 @@ pub(crate) fn reason(run: &Gathered) -> Option<&'static str> {
         Some("the clients' time was stolen")
     } else if sets_the_bar && stolen_share(run.hosts()) > BASELINE_SHARE {
         Some("the idle hosts' time was stolen")
+    } else if run.run.part.policy == Policy::OwnTails && has_failures(run) {
+        Some("requests failed with no batch work")
     } else {
         None
     }
+}
+
+/// A service that fails one request in a thousand has no tail to measure.
+fn has_failures(run: &Gathered) -> bool {
+    run.all(|seen| &seen.services).any(|served| {
+        let sum = |part: fn(&Second) -> u64| served.seconds.iter().map(part).sum::<u64>();
+        sum(|it| it.failed) * 1000 >= sum(|it| it.count)
+    })
 }
 
 pub(super) fn lagged(second: &Second) -> bool {

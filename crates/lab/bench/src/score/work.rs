@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{ideal, mean};
+use super::mean;
 use crate::{
     jobs::{self, Job},
     record::{Attempt, Gathered, Reference, Silence},
-    trial::Role,
+    trial::{Policy, Role},
 };
 
 /// Times to finish are taken of the tasks that would end this long before the run does if they ran
@@ -15,7 +15,7 @@ const SPARE_SECONDS: f64 = 45.0;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct KindWork {
-    /// In CPU seconds with no services, as are the next three.
+    /// In the CPU seconds that its units take alone, as are the next three.
     pub finished: f64,
     pub possible: f64,
     /// By attempts that were started again. Each also lost half a unit that was under way.
@@ -39,35 +39,50 @@ impl KindWork {
 
 pub(super) struct Work {
     pub kinds: Vec<KindWork>,
+    /// Whether every run has one of `batch-alone` to compare it with.
+    is_measured: bool,
 }
 
 impl Work {
-    /// `left` is the share of the CPUs that the services leave when alone.
-    pub fn of(runs: &[&Gathered], left: f64) -> Self {
-        let mut kinds = vec![KindWork::default(); runs[0].run.scenario.kinds.len()];
-        for &gathered in runs {
-            let (run, units) = (&gathered.run, &gathered.run.calibration.units);
-            let (jobs, seconds) = (jobs::list(run), run.setting.seconds as f64);
-            let cores = mean(gathered.hosts().map(|host| host.cpus as f64)) * run.hosts() as f64;
-            let alone = ideal::finished(&jobs, units, cores, seconds);
-            for ((kind, alone), unit) in kinds.iter_mut().zip(alone).zip(units) {
-                kind.possible += alone * unit.cpu_seconds * left;
+    /// What is `possible` is that which `batch-alone` finished with the same seed and size, among `all`,
+    /// times `left`: the share of the CPUs that the services leave when alone.
+    pub fn of(runs: &[&Gathered], all: &[Gathered], left: f64) -> Self {
+        let mut work = Self::done(runs);
+        for Gathered { run, .. } in runs {
+            let alone = Vec::from_iter(all.iter().filter(|Gathered { run: other, .. }| {
+                let part = &other.part;
+                (&part.policy, part.blocks, other.seed)
+                    == (&Policy::BatchAlone, run.part.blocks, run.seed)
+            }));
+            for (kind, done) in work.kinds.iter_mut().zip(Self::done(&alone).kinds) {
+                kind.possible += done.finished * left / alone.len() as f64;
             }
+            work.is_measured &= !alone.is_empty();
+        }
+        work
+    }
 
-            let (attempts, deaths) = (attempts(gathered), deaths(gathered));
-            for job in &jobs {
+    fn done(runs: &[&Gathered]) -> Self {
+        let count = runs.first().map_or(0, |it| it.run.scenario.kinds.len());
+        let mut kinds = vec![KindWork::default(); count];
+        for &gathered in runs {
+            let (run, attempts, deaths) = (&gathered.run, attempts(gathered), deaths(gathered));
+            for job in &jobs::list(run) {
+                let (unit, seconds) =
+                    (&run.calibration.units[job.kind], run.setting.seconds as f64);
                 for index in 0..job.tasks {
                     let tried =
                         attempts.get(&(job.name.as_str(), index)).map_or(&[][..], Vec::as_slice);
-                    kinds[job.kind].add(job, tried, &units[job.kind], seconds, &deaths);
+                    kinds[job.kind].add(job, tried, unit, seconds, &deaths);
                 }
             }
         }
-        Self { kinds }
+        Self { kinds, is_measured: true }
     }
 
-    pub fn harvest(&self) -> f64 {
-        mean(self.kinds.iter().filter(|kind| kind.possible > 0.0).map(KindWork::harvest))
+    pub fn harvest(&self) -> Option<f64> {
+        let kinds = self.kinds.iter().filter(|kind| kind.possible > 0.0);
+        self.is_measured.then(|| mean(kinds.map(KindWork::harvest)))
     }
 
     pub fn sum(&self, part: fn(&KindWork) -> f64) -> f64 {

@@ -10,6 +10,7 @@ const SCENARIO: &str = r#"
     hosts = 1
     host_cpus = 1
     callers = 2
+    warm_seconds = 2
     batch_cores = { backlog = 1, two_thirds = 0.5 }
     longest_seconds = 6
     widest = 2
@@ -24,7 +25,6 @@ const SCENARIO: &str = r#"
     [[batch]]
     name = "backup"
     share = 1
-    unit_seconds = 5
 "#;
 
 /// A busy machine may make any run void or late, so this checks what was done and not how fast.
@@ -37,7 +37,7 @@ fn a_comparison_calibrates_and_runs_each_policy_through_its_proxies() {
         command.arg("bench").args(line.split(' ')).current_dir(&folder).output().unwrap()
     };
     let run = "run small.toml --kit=/nowhere --out=out --overlap --with-void --rounds=1";
-    let ran = bench(&format!("{run} --seconds=5 --slacks=1000 --policies=idle,tailbound"));
+    let ran = bench(&format!("{run} --seconds=10 --slacks=1000 --policies=idle,tailbound"));
     assert!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
     assert_eq!(bench("score out --with-void").stdout, ran.stdout);
 
@@ -50,7 +50,7 @@ fn a_comparison_calibrates_and_runs_each_policy_through_its_proxies() {
     for client in of("Client") {
         let seconds = client["seen"]["services"][0]["seconds"].as_array().unwrap();
         let sum = |field: &str| seconds.iter().map(|it| it[field].as_u64().unwrap()).sum::<u64>();
-        assert!(sum("count") > 300 && sum("failed") < sum("count"), "{client}");
+        assert!(sum("count") > 800 && sum("failed") < sum("count"), "{client}");
         assert_eq!(client["seen"]["refusals"], Value::Array(Vec::new()));
     }
     for host in of("Host") {
