@@ -57,7 +57,7 @@ Batch tasks that never end still wait in this way. Letting them through would al
 
 ## One host
 
-[The manual](../docs/harvest.md#one-host) has the method. Lists are for the seeds 51, 52 and 53. Windows pool 1,000 requests, and the runs with no batch work had no bad one.
+docs/harvest.md of 39a60e16 has the method. Lists are for the seeds 51, 52 and 53. Windows pool 1,000 requests, and the runs with no batch work had no bad one.
 "First" counts the runs whose first second was bad. The last column has each job's work as a percentage of its work under `static`, in the scenario's order.
 
 | Scenario, targets and windows | Policy | Bad windows | First | Holds | Harvest | Work |

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use rand::{RngExt, rngs::SmallRng};
 
-/// Quantiles of each second, from `lab bench trace`, to within 5%. Their unit does not matter.
+/// Quantiles of each second, as a client of real programs saw them, to within 5%. Their unit does not matter.
 const TRACE: &str = include_str!("../recorded.csv");
 /// The quantiles in its columns, after one that stands for the fastest request.
 const QUANTILES: [f64; 6] = [0.0, 0.5, 0.9, 0.97, 0.99, 1.0];
