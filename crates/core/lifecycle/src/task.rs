@@ -262,6 +262,12 @@ impl Task {
         });
         self.listed = entry.is_some();
         if let Some(entry) = entry {
+            let accepted = |task: &TaskAssignment| task.volume.as_ref()?.evidence.accepted;
+            if let Stage::Waiting { due, .. } = &mut self.stage
+                && accepted(entry) > accepted(held)
+            {
+                *due = Mono(0);
+            }
             self.memo.assignment = entry.clone();
         }
     }
@@ -501,7 +507,7 @@ impl Task {
             self.stage = Stage::Ended;
         } else {
             if process.as_ref().is_some_and(|process| now.since(process.started) >= STABLE_RUN) {
-                (self.crashes, self.late_crashes) = (0, 0);
+                self.crashes = 0;
             }
             self.late_crashes = match exit {
                 Exit::Code(0 | TIMED_OUT) if cause.is_none() => 0,

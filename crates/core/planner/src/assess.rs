@@ -133,7 +133,14 @@ impl<'a> Survey<'a> {
         let verdict = self.hear_callers(job, self.judge(job, &replicas, rate));
         let over_target = verdict.0 == PromiseState::Broken && !replicas.is_empty();
         let verdict = self.weigh_evidence(job, promise, &replicas, verdict);
-        let (state, mut reason) = allow_for_rate(verdict, promise, &replicas, rate);
+        let verdict = allow_for_rate(verdict, promise, &replicas, rate);
+        let (state, mut reason) = match (verdict, self.proxy_silence(job)) {
+            (verdict, None) => verdict,
+            ((state, reason), Some((silence, true))) if state != PromiseState::Broken => {
+                (PromiseState::AtRisk, format!("{silence}; {reason}"))
+            }
+            ((state, reason), Some((silence, _))) => (state, format!("{reason}; {silence}")),
+        };
         if let Some((task, doubt)) = replicas.iter().find_map(|it| Some((it.task, it.doubt()?))) {
             reason += &format!("; task {} is in doubt, since {doubt}", task.id);
         }
@@ -175,7 +182,9 @@ impl<'a> Survey<'a> {
         let release = job.baseline().filter(serves_alone).unwrap_or(&job.current);
         let (count, model) = (job.current.replicas.max(release.replicas), Model::of(release));
         let (rate, cores) = (even_rate(promise, count), Self::least_host(replicas.iter()));
-        let is_supported = model.is_some_and(|model| model.supports(rate, cores));
+        let is_supported = model.is_some_and(|model| {
+            model.supports(promise.rate as f32 / self.together(job, model, count, cores), cores)
+        });
         let is_vouched = is_supported && job.vouched >= Some(release.version);
         if is_vouched && state != PromiseState::Probation {
             let needed = model.and_then(|model| model.cores(rate)).map_or(0.0, |cores| cores.low);
@@ -331,6 +340,11 @@ impl<'a> Survey<'a> {
             }
             (_, Some(cause)) => {
                 (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {cause}"))
+            }
+            _ if self.fleet.rations.in_breach.contains(&job.id) => {
+                let reason =
+                    format!("late or failed requests are still ending; {}", describe(worst));
+                (PromiseState::AtRisk, reason)
             }
             _ if replicas.iter().filter_map(Replica::doubt).any(|it| it != Doubt::Unread) => (
                 PromiseState::Unmeasured,

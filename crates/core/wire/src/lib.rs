@@ -15,8 +15,10 @@ mod load_test;
 mod protection;
 mod report;
 mod routes;
+mod seal;
 pub mod shared_tasks;
 mod timing;
+mod totals;
 mod user;
 mod volume;
 
@@ -29,13 +31,17 @@ pub use digest::{
     BatchUse, Delivery, Digest, Resident, Supervised, Tail, Throttle, USEFUL_LIFE, Unwatched, Work,
 };
 pub use exec::{ExecInput, ExecProgress, ExecQuery, ExecStep, Terminal};
-pub use load_test::{TestEnd, TestOrder, TestResult};
+pub use load_test::{SharedLimit, TestEnd, TestOrder, TestResult};
 pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
 pub use report::{
     Alive, CpuTime, Ending, Harm, Hello, NO_USERS, Notice, NoticeKind, Phase, Report,
     SECRETS_WITHOUT_ROOT, Strays, TaskStatus,
 };
 pub use routes::RouteTable;
+pub use seal::{Evidence, FolderId, Holds, Listing, Seal, Trace};
 pub use timing::{Calls, Caveat, Doubt, Remark};
+pub use totals::Totals;
 pub use user::UserNumber;
-pub use volume::{Checksum, Checksums, Holdings, ReadOrder, Removal, Source, VolumeId, VolumeUse};
+pub use volume::{
+    Checksum, Checksums, Holdings, ReadOrder, Removal, Source, VolumeDisk, VolumeId, VolumeUse,
+};

@@ -52,6 +52,9 @@ pub struct VolumeUse {
     /// Set from a move until a task has run on the copy.
     #[serde(default)]
     pub source: Option<Source>,
+    /// What the folder must agree with.
+    #[serde(default)]
+    pub evidence: crate::Evidence,
 }
 
 /// An order to delete a folder.
@@ -70,6 +73,9 @@ pub struct ReadOrder {
     pub id: VolumeId,
     /// When the move was last ordered. A reading that began before that does not answer this order.
     pub ordered: Version,
+    /// What the folder must agree with.
+    #[serde(default)]
+    pub evidence: crate::Evidence,
 }
 
 /// What the copy that a move names must be equal to.
@@ -122,4 +128,16 @@ pub struct Holdings {
     pub used_in: Vec<(VolumeId, u64)>,
     /// When it last asked whether its orders to delete still stand, by its own clock.
     pub question: Mono,
+    /// Where the disk that holds `parent` is mounted. Earlier releases did not say.
+    #[serde(default)]
+    pub mount_point: String,
+}
+
+/// Where a host last said that it keeps its volumes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VolumeDisk {
+    /// See [`Holdings::parent`].
+    pub parent: String,
+    /// See [`Holdings::mount_point`].
+    pub mount_point: String,
 }

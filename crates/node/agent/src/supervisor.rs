@@ -14,7 +14,7 @@ use futures::{
 };
 use tailbound_guard::{Eviction, Guard};
 use tailbound_hierarchy::Uplink;
-use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process};
+use tailbound_lifecycle::{Action, Answer, Conditions, Exit, Lifecycle, Process, Purpose};
 use tailbound_model::{JobId, Memory, Mono, TaskId, Version};
 use tailbound_transport::clock;
 use tailbound_wire::CpuTime;
@@ -26,7 +26,7 @@ use crate::{
     disk::Culprit,
     disk_watch::DiskWatch,
     folder::Folder,
-    keeper::{self, Client, Launch, Request, Run, RunState, Update},
+    keeper::{self, Client, Launch, Request, Run, RunState, Succession, Update},
     latest::Latest,
     launch,
     load_test::LoadTester,
@@ -59,6 +59,8 @@ pub struct Parts {
 
 struct Supervisor {
     parts: Parts,
+    /// Dropped first, so that the end of the connection starts no keeper.
+    succession: Succession,
     keeper: Client,
     chores: u64,
     /// The last assignment that the guard was told of.
@@ -77,6 +79,7 @@ enum Step {
     /// With the ports that are still to be tried.
     Opened(anyhow::Result<Opened>, Option<u16>),
     Pulled(anyhow::Result<Box<Launch>>),
+    Sealed(anyhow::Result<Box<Launch>>),
 }
 
 /// The host as the lifecycle sees it.
@@ -119,23 +122,8 @@ impl Conditions for Measured<'_> {
 
 /// Adopts what is running, then supervises the host for as long as it is polled, or until it has
 /// shut down.
-pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> anyhow::Result<()> {
-    for (task, memo) in parts.residents.memos() {
-        parts.lifecycle.adopt(task, memo.clone());
-    }
-    let (keeper, runs) = Client::connect(&parts.folder).await?;
-    let (chores, applied, probes, steps, pulling) = Default::default();
-    let (disk, cache) = (DiskWatch::new(parts.folder.clone()), Cache::open(&parts.folder));
-    let mut this =
-        Supervisor { parts, keeper, chores, applied, probes, steps, pulling, disk, cache };
-    this.handle_update(runs);
-    this.report_cpu_times();
-    this.parts.guard.adopted_all();
-    this.parts.uplink.alive(this.parts.lifecycle.alive());
-    let has_room = this.disk.look(clock::now()).is_none();
-    this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
-    this.parts.uplink.watched(Mono(0), Vec::new());
-
+pub async fn run(parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> anyhow::Result<()> {
+    let mut this = Supervisor::adopt(parts).await?;
     let mut latest = Latest::load(&this.parts.folder, this.parts.residents.memos().count() > 0)?;
     let mut assignments = this.parts.uplink.assignments();
     assignments.mark_changed();
@@ -200,6 +188,36 @@ pub async fn run(mut parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> a
 }
 
 impl Supervisor {
+    async fn adopt(mut parts: Parts) -> anyhow::Result<Self> {
+        for (task, memo) in parts.residents.memos() {
+            parts.lifecycle.adopt(task, memo.clone());
+        }
+        let mut succession = Succession::start(parts.folder.clone())?;
+        let (keeper, runs) = succession.next().await?;
+        let (chores, applied, probes, steps, pulling) = Default::default();
+        let (disk, cache) = (DiskWatch::new(parts.folder.clone()), Cache::open(&parts.folder));
+        let mut this = Self {
+            parts,
+            succession,
+            keeper,
+            chores,
+            applied,
+            probes,
+            steps,
+            pulling,
+            disk,
+            cache,
+        };
+        this.handle_update(runs);
+        this.report_cpu_times();
+        this.parts.guard.adopted_all();
+        this.parts.uplink.alive(this.parts.lifecycle.alive());
+        let has_room = this.disk.look(clock::now()).is_none();
+        this.parts.uplink.at_work(if has_room { clock::now() } else { Mono(0) });
+        this.parts.uplink.watched(Mono(0), Vec::new());
+        Ok(this)
+    }
+
     fn do_chores(&mut self) {
         self.parts.residents.weigh(clock::now());
         self.parts.residents.weigh_best_effort();
@@ -229,23 +247,11 @@ impl Supervisor {
     }
 
     async fn replace_keeper(&mut self) -> anyhow::Result<()> {
-        tracing::warn!("lost the keeper; starting another");
-        loop {
-            match Client::connect(&self.parts.folder).await {
-                Ok((keeper, runs)) => {
-                    self.keeper = keeper;
-                    self.parts.metrics.keeper_restarts.inc();
-                    self.handle_update(runs);
-                    return Ok(());
-                }
-                // Only an agent's start makes the folder anew.
-                Err(error) if matches!(self.parts.folder.setup().try_exists(), Ok(false)) => {
-                    return Err(error.context("the task folder was emptied"));
-                }
-                Err(error) => tracing::error!("{error:#}"),
-            }
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
+        let (keeper, runs) = self.succession.next().await?;
+        self.keeper = keeper;
+        self.parts.metrics.keeper_restarts.inc();
+        self.handle_update(runs);
+        Ok(())
     }
 
     fn handle_update(&mut self, update: Update) {
@@ -295,7 +301,6 @@ impl Supervisor {
                 lifecycle.handle_running(clock::now(), task, attempt, process);
             }
             RunState::Exited(exit) => {
-                residents.note_leftovers(task, &exit);
                 // What is left of it may be saving its work, and only the guard thaws a job.
                 if residents.has_processes(task) {
                     residents.ensure_watched(task, clock::now());
@@ -329,7 +334,19 @@ impl Supervisor {
             Step::Opened(volumes, untried) => {
                 self.prepare(task, attempt, volumes.map(Some), untried);
             }
-            Step::Pulled(launch) => self.launch(task, attempt, launch.map(|it| *it)),
+            Step::Pulled(launch) => {
+                match launch.is_ok().then(|| self.parts.residents.use_volumes(task)).flatten() {
+                    Some(sealed) => {
+                        let sealed = async { sealed.await?.and(launch) };
+                        self.begin_step(task, attempt, sealed.map(Step::Sealed));
+                    }
+                    None => self.launch(task, attempt, launch.map(|it| *it)),
+                }
+            }
+            Step::Sealed(launch) => {
+                let launch = launch.inspect(|_| self.parts.residents.note_volumes_used(task));
+                self.launch(task, attempt, launch.map(|it| *it));
+            }
         }
     }
 
@@ -414,6 +431,10 @@ impl Supervisor {
             self.parts.lifecycle.handle_disk_reserve();
         }
         self.parts.lifecycle.handle_file_limit(self.keeper.file_limit);
+        // These go first, so that the servers hear of no start or end before its seal.
+        for (id, seal) in self.parts.residents.tend_seals(clock::now()) {
+            self.parts.uplink.seal(id, seal);
+        }
         let mut again = true;
         while std::mem::take(&mut again) {
             let conditions = Measured(&self.parts.guard, &self.parts.folder, &self.parts.residents);
@@ -459,8 +480,10 @@ impl Supervisor {
                 let ports = residents.ports(task).cloned().unwrap_or_default();
                 let named = check.port.as_ref().and_then(|name| ports.named.get(name));
                 let (port, prober) = (*named.unwrap_or(&ports.main), prober.clone());
+                let owner = residents.owner(task).filter(|_| purpose == Purpose::Ready);
                 self.probes.push(Box::pin(async move {
-                    (task, attempt, Answer { purpose, reply: prober.ask(port, &check).await })
+                    let reply = prober.ask_of(owner, port, &check).await;
+                    (task, attempt, Answer { purpose, reply })
                 }));
             }
             Action::Terminate { main } => {
@@ -502,7 +525,6 @@ impl Supervisor {
                 } else if matches!(status.phase, tailbound_wire::Phase::Running { ready: true, .. })
                 {
                     guard.ready(task);
-                    residents.note_ready(task);
                 }
                 if status.phase != tailbound_wire::Phase::Starting && lifecycle.has_never_run(task)
                 {

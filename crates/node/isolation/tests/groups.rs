@@ -6,11 +6,12 @@ use std::{
     path::{Path, PathBuf},
     process::{Child, Command},
     thread::sleep,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use tailbound_isolation::{Config, Home, Isolation, Result, TaskGroup, TaskKey};
 use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
+use tailbound_patience::eventually_blocking as eventually;
 
 const BATCH: TaskKey = TaskKey { task: TaskId(1), job: JobId(7), committed: false };
 const SERVICE: TaskKey = TaskKey { task: TaskId(2), job: JobId(8), committed: true };
@@ -48,14 +49,6 @@ impl Drop for Host {
     fn drop(&mut self) {
         self.isolation.teardown().unwrap();
         self.children.iter_mut().for_each(|child| drop(child.wait()));
-    }
-}
-
-fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        sleep(Duration::from_millis(20));
     }
 }
 
@@ -123,7 +116,12 @@ fn a_task_over_its_memory_is_killed_or_the_gap_is_reported() {
     }
     let hog = host.start(SERVICE, "head -c 200000000 /dev/zero | tail");
     eventually("the kernel kills it", || hog.oom_kills() > 0);
-    assert!(hog.ran_out_of_own_memory());
+    assert_eq!(hog.ran_out_of_own_memory(), Some(true));
+    let adopted = Isolation::open(&host.config).unwrap().task(SERVICE);
+    adopted.adopt(host.children[0].id()).unwrap();
+    // Only cgroup v2 remembers it.
+    let is_v1 = fs::read_to_string("/proc/self/cgroup").unwrap().contains(":memory:");
+    assert_eq!(adopted.ran_out_of_own_memory(), (!is_v1).then_some(true));
 }
 
 /// A cgroup beneath this process's, as a unit's would be elsewhere. It is not made yet.
@@ -291,7 +289,9 @@ fn a_kill_for_a_limit_above_the_task_is_not_its_own() {
     };
     cached.as_file().sync_all().unwrap();
     fs::write(limit, "30000000").unwrap();
+    let adopted = Isolation::open(&host.config).unwrap().task(BATCH);
+    adopted.adopt(host.children[0].id()).unwrap();
     fs::write(go.path().join("go"), "").unwrap();
     eventually("the kernel kills it", || task.oom_kills() > 0);
-    assert!(!task.ran_out_of_own_memory());
+    assert_eq!([task, adopted].map(|it| it.ran_out_of_own_memory()), [Some(false); 2]);
 }

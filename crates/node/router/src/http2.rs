@@ -1,4 +1,4 @@
-//! An HTTP/2 connection to a replica.
+//! An HTTP/2 connection to a replica, and how any HTTP/2 stream is sent.
 //!
 //! It uses `h2` directly, since hyper's client gives the same error for a stream that the replica
 //! has declined as for one that was open when the replica began to close.
@@ -6,24 +6,28 @@
 use std::{
     future::poll_fn,
     io,
-    pin::{Pin, pin},
+    pin::pin,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::FutureExt;
-use h2::{Reason, RecvStream, SendStream, client::SendRequest};
-use http::{Request, Response};
+use h2::{Reason, SendStream, client::SendRequest};
+use http::{Request, Response, header::TRANSFER_ENCODING};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
+    gate::Pass,
+    headers::strip_hop_by_hop,
+    inflow::{Inflow, Windows},
+    paced::{Paced, Part},
     tape::{Error, Playback},
     upstream::{BUFFER_BYTES, STREAM_WINDOW, Unanswered},
 };
@@ -40,11 +44,12 @@ pub(crate) const FIRST_WINDOW: u64 = 65_535;
 pub(crate) type Claim = Arc<()>;
 
 pub(crate) struct Connection {
-    sender: SendRequest<Bytes>,
+    sender: SendRequest<Part<Bytes>>,
     pub own_port: u16,
     has_answered: AtomicBool,
     /// Each upload that waits for the replica to read holds a strong reference.
     waiting: Claim,
+    windows: Arc<Windows>,
 }
 
 impl Connection {
@@ -64,9 +69,11 @@ impl Connection {
             .data_frame_budget(usize::MAX)
             .max_send_buffer_size(STREAM_WINDOW as usize)
             .max_header_list_size(BUFFER_BYTES as u32);
+        let (windows, stream) = Windows::on(stream);
         let (sender, driver) = builder.handshake(stream).await.map_err(io::Error::other)?;
         let (has_answered, waiting) = Default::default();
-        Ok((Self { sender, own_port, has_answered, waiting }, in_batches(driver)))
+        let driver = in_batches(driver, windows.clone());
+        Ok((Self { sender, own_port, has_answered, waiting, windows }, driver))
     }
 
     /// Whether it takes new streams, which it does not after a GOAWAY.
@@ -88,7 +95,11 @@ impl Connection {
         self.waiting.clone()
     }
 
-    pub async fn send(&self, request: Request<Playback>) -> Result<Response<Answer>, Unanswered> {
+    pub async fn send(
+        &self,
+        request: Request<Playback>,
+        pass: &Arc<Pass>,
+    ) -> Result<Response<Inflow>, Unanswered> {
         let (head, body) = request.into_parts();
         let is_whole = body.is_end_stream();
         let opened = self.sender.clone().send_request(Request::from_parts(head, ()), is_whole);
@@ -96,8 +107,13 @@ impl Connection {
             false if self.has_answered.load(Relaxed) => Unanswered::Closed,
             _ => Unanswered::Unwritten(error.to_string()),
         })?;
-        let upload =
-            (!is_whole).then(|| Box::pin(upload(body, stream, Arc::downgrade(&self.waiting))));
+        let upload = (!is_whole).then(|| {
+            Box::pin(send(
+                Paced::new(body, pass.clone(), None),
+                stream,
+                Arc::downgrade(&self.waiting),
+            ))
+        });
         // A body that has all come goes out with its head, and needs no task.
         let upload = upload.and_then(|mut rest| {
             let is_sent = rest.as_mut().now_or_never().is_some();
@@ -105,7 +121,10 @@ impl Connection {
         });
         let answer = answer.await.map_err(|error| self.explain(&error))?;
         self.has_answered.store(true, Relaxed);
-        Ok(answer.map(|stream| Answer { stream, upload }))
+        let mut answer = answer.map(|stream| self.windows.body(stream, None, pass));
+        answer.body().cover();
+        answer.body_mut().upload = upload;
+        Ok(answer)
     }
 
     /// RFC 9113, section 8.7. `h2` fails a stream with a GOAWAY only if it is above the last one that
@@ -123,7 +142,7 @@ impl Connection {
 
 /// Drives a connection, but lets the other tasks that are ready run first each time. Their frames then
 /// share one write. Tokio would run the connection at once, for every frame.
-pub(crate) async fn in_batches<T>(connection: impl Future<Output = T>) -> T {
+pub(crate) async fn in_batches<T>(connection: impl Future<Output = T>, windows: Arc<Windows>) -> T {
     let (mut connection, mut has_queued) = (pin!(connection), false);
     let poll = |context: &mut Context| {
         has_queued = !has_queued;
@@ -131,7 +150,9 @@ pub(crate) async fn in_batches<T>(connection: impl Future<Output = T>) -> T {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
-        connection.as_mut().poll(context)
+        let polled = connection.as_mut().poll(context);
+        windows.look();
+        polled
     };
     poll_fn(poll).await
 }
@@ -144,12 +165,15 @@ pub(crate) fn reset_reason(error: &Error) -> Option<Reason> {
     cause.reason().filter(|_| cause.is_reset())
 }
 
-/// Ends early if the stream is reset, which its answer then reports.
-async fn upload(
-    mut body: Playback,
-    mut stream: SendStream<Bytes>,
+/// Ends early if the stream is reset. It holds on to `waiting` while it waits for the window.
+pub(crate) async fn send<B: Body<Error = Error> + Unpin>(
+    mut body: B,
+    mut stream: SendStream<B::Data>,
     waiting: Weak<()>,
-) -> Option<()> {
+) -> Option<()>
+where
+    B::Data: Default,
+{
     let mut length = 0;
     loop {
         let next = tokio::select! {
@@ -159,15 +183,20 @@ async fn upload(
         };
         let data = match next.map(|frame| frame.map(Frame::into_data)) {
             Some(Ok(Ok(data))) => data,
-            Some(Ok(Err(last))) => return stream.send_trailers(last.into_trailers().ok()?).ok(),
-            None => return stream.send_data(Bytes::new(), true).ok(),
+            Some(Ok(Err(last))) => {
+                let mut fields = last.into_trailers().ok()?;
+                strip_hop_by_hop(&mut fields);
+                fields.remove(TRANSFER_ENCODING);
+                return stream.send_trailers(fields).ok();
+            }
+            None => return stream.send_data(B::Data::default(), true).ok(),
             Some(Err(error)) => {
                 stream.send_reset(reset_reason(&error).unwrap_or(Reason::INTERNAL_ERROR));
                 return None;
             }
         };
-        length += data.len();
-        if length > QUEUED_BYTES && !data.is_empty() {
+        length += data.remaining();
+        if length > QUEUED_BYTES && data.has_remaining() {
             stream.reserve_capacity(1);
             while stream.capacity() == 0 {
                 let _counted = waiting.upgrade();
@@ -176,41 +205,5 @@ async fn upload(
         }
         let is_last = body.is_end_stream();
         stream.send_data(data, is_last).ok().filter(|()| !is_last)?;
-    }
-}
-
-/// An answer's body. To drop it before its end cancels the stream.
-pub(crate) struct Answer {
-    stream: RecvStream,
-    upload: Option<AbortOnDropHandle<Option<()>>>,
-}
-
-impl Body for Answer {
-    type Data = Bytes;
-    type Error = h2::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let Some(data) = ready!(self.stream.poll_data(context)?) else {
-            let trailers = ready!(self.stream.poll_trailers(context)?);
-            return Poll::Ready(trailers.map(Frame::trailers).map(Ok));
-        };
-        let _has_closed = self.stream.flow_control().release_capacity(data.len());
-        Poll::Ready(Some(Ok(Frame::data(data))))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.stream.is_end_stream()
-    }
-}
-
-impl Drop for Answer {
-    fn drop(&mut self) {
-        // A replica may answer first, and read the rest afterwards.
-        if self.stream.is_end_stream() {
-            drop(self.upload.take().map(AbortOnDropHandle::detach));
-        }
     }
 }

@@ -9,10 +9,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 
-use crate::front::Exchange;
+use crate::{front::Exchange, gate::Pass, inbound::Upload};
 
 /// The largest body that is kept for another attempt.
 pub(crate) const REPLAY_BYTES: usize = 64 << 10;
@@ -22,9 +22,10 @@ const FRAME_BYTES: usize = 64;
 pub(crate) type Error = Box<dyn std::error::Error + Send + Sync>;
 
 struct Reel {
-    source: Incoming,
+    source: Upload,
     /// Told when the caller keeps a gateway waiting.
     exchange: Option<Arc<Exchange>>,
+    pass: Arc<Pass>,
     size: SizeHint,
     frames: VecDeque<Frame<Bytes>>,
     /// How much more may be kept.
@@ -44,13 +45,19 @@ struct Reel {
 pub(crate) struct Tape(Option<Arc<Mutex<Reel>>>);
 
 impl Tape {
-    pub fn new(source: Incoming, may_replay: bool, exchange: Option<Arc<Exchange>>) -> Self {
+    pub fn new(
+        source: Upload,
+        may_replay: bool,
+        exchange: Option<Arc<Exchange>>,
+        pass: &Arc<Pass>,
+    ) -> Self {
         let size = source.size_hint();
         let fits = may_replay && size.lower() <= REPLAY_BYTES as u64;
         Self((!source.is_end_stream()).then(|| {
             Arc::new(Mutex::new(Reel {
                 source,
                 exchange,
+                pass: pass.clone(),
                 size,
                 frames: VecDeque::new(),
                 room: if fits { REPLAY_BYTES + 64 * FRAME_BYTES } else { 0 },
@@ -142,6 +149,7 @@ impl Body for Playback {
             Poll::Ready(_) => *held_back += since.take().map_or(Duration::ZERO, |it| it.elapsed()),
         }
         let next = ready!(polled);
+        reel.pass.set_stalled(false);
         reel.waiting.drain(..).filter(|it| !it.will_wake(context.waker())).for_each(Waker::wake);
         reel.has_failed = matches!(next, Some(Err(_)));
         reel.has_ended = next.is_none() || reel.source.is_end_stream();
@@ -155,7 +163,7 @@ impl Body for Playback {
                 (reel.frames, reel.sole_player) = (VecDeque::new(), Some(*player));
             }
         }
-        Poll::Ready(next.map(|frame| frame.map_err(Error::from)))
+        Poll::Ready(next)
     }
 
     fn is_end_stream(&self) -> bool {

@@ -22,16 +22,19 @@ use tailbound_wire::Endpoint;
 use tokio::{
     net::TcpStream,
     sync::{Notify, Semaphore},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use crate::{
     Destination, folder,
     forward::CONNECT_LIMIT,
+    gate::{Lane, Pass, Throttle},
     http2,
+    inflow::Inflow,
     outbound::Outbound,
     ownership,
-    pool::{Pool, Sender},
+    paced::Paced,
+    pool::{FRESH, Pool, Sender},
     socket::round_trip,
     tape::Playback,
     trailers::{Trailed, Trailers},
@@ -65,7 +68,7 @@ pub(crate) enum Unanswered {
 }
 
 /// An answer's body.
-pub(crate) type Download = Either<Incoming, http2::Answer>;
+pub(crate) type Download = Either<Incoming, Inflow>;
 
 /// A connection, for the length of one request.
 pub(crate) enum Lease {
@@ -89,12 +92,19 @@ impl Lease {
     pub async fn send(
         &mut self,
         request: Request<Playback>,
+        pass: &Arc<Pass>,
     ) -> Result<Response<Download>, Unanswered> {
         match self {
             Self::One(sender) => {
-                let request = request.map(|body| Trailed::new(body, Some(sender.trailers.clone())));
+                sender.lane.give_to(pass);
+                let (pass, trailers) = (pass.clone(), Some(sender.trailers.clone()));
+                let request =
+                    request.map(|body| Trailed::new(Paced::new(body, pass, None), trailers));
                 match sender.requests.try_send_request(request).await {
-                    Ok(answer) => Ok(answer.map(Either::Left)),
+                    Ok(answer) => {
+                        sender.answers = sender.answers.saturating_add(1);
+                        Ok(answer.map(Either::Left))
+                    }
                     Err(error) if error.message().is_some() => Err(Unanswered::Closed),
                     Err(error) => Err(Unanswered::Lost(format!(
                         "{:#}",
@@ -102,7 +112,7 @@ impl Lease {
                     ))),
                 }
             }
-            Self::Two { shared, .. } => Ok(shared.send(request).await?.map(Either::Right)),
+            Self::Two { shared, .. } => Ok(shared.send(request, pass).await?.map(Either::Right)),
         }
     }
 }
@@ -236,14 +246,26 @@ impl Upstream {
     }
 
     async fn open_http1(&self) -> io::Result<Sender> {
-        let (stream, mut builder) = (Outbound::new(self.dial().await?), http1::Builder::new());
+        let (lane, mut builder) = (Lane::default(), http1::Builder::new());
+        let stream = Outbound::new(self.dial().await?, Some(Throttle::new(lane.clone())));
         let own_port = stream.own_port()?;
         builder.max_buf_size(BUFFER_BYTES).max_headers(MAX_HEADERS);
+        // Clients take such fields, and a proxy mends them (RFC 9112, sections 5.1 and 5.2).
+        (builder.allow_spaces_after_header_name_in_responses(true))
+            .allow_obsolete_multiline_headers_in_responses(true)
+            .ignore_invalid_headers_in_responses(true);
         let (trailers, stream) = Trailers::on(stream);
         let (requests, connection) =
             builder.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
         tokio::spawn(connection.with_upgrades());
-        Ok(Sender { requests, trailers, own_port, thread: std::thread::current().id() })
+        Ok(Sender {
+            requests,
+            trailers,
+            lane,
+            own_port,
+            thread: std::thread::current().id(),
+            answers: 0,
+        })
     }
 
     /// A request whose body could use up the window of a whole connection gets one to itself.
@@ -262,7 +284,7 @@ impl Upstream {
         if let Some(roomy) = shared.iter().find(will_do) {
             return Ok(lease(roomy));
         }
-        let stream = Outbound::new(Box::pin(self.dial()).await?);
+        let stream = Outbound::new(Box::pin(self.dial()).await?, None);
         let (connection, driver) =
             Box::pin(http2::Connection::open(stream.own_port()?, stream)).await?;
         tokio::spawn(async move { drop(driver.await) });
@@ -279,9 +301,26 @@ impl Upstream {
         }
     }
 
-    fn reuse(&self, sender: Sender) {
-        self.pool.lock().give_back(sender);
+    /// The connection has brought no answer.
+    pub fn discard(&self, lease: Lease) {
+        if let Lease::One(sender) = lease {
+            self.pool.lock().handle_break(&sender);
+        }
+    }
+
+    fn reuse(self: &Arc<Self>, sender: Sender) {
+        let doubted = self.pool.lock().give_back(sender);
         self.answered.notify_waiters();
+        // Whoever closes first has its port tied up for a minute, so that is left to the replica.
+        if let Some(sender) = doubted {
+            let this = self.clone();
+            tokio::spawn(async move {
+                sleep(FRESH).await;
+                if sender.requests.is_ready() {
+                    this.pool.lock().handle_survivor();
+                }
+            });
+        }
     }
 
     pub fn sweep(&self) {

@@ -100,7 +100,14 @@ fn stopped(task: &TaskAssignment) -> TaskAssignment {
 
 fn with_check(mut task: TaskAssignment, purpose: Purpose) -> TaskAssignment {
     let (interval, timeout) = (Duration::from_secs(1), Duration::from_secs(1));
-    let check = Some(Check { probe: Probe::Tcp, port: None, interval, timeout, failures: 2 });
+    let check = Some(Check {
+        probe: Probe::Tcp,
+        port: None,
+        interval,
+        timeout,
+        failures: 2,
+        external: false,
+    });
     let template = Arc::make_mut(&mut task.template);
     *(if purpose == Purpose::Ready { &mut template.ready } else { &mut template.live }) =
         check.map(Box::new);
@@ -150,6 +157,7 @@ impl Host {
             tasks: (first..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),
             roll_call: self.roll_call,
             freeze_batch: false,
+            volume_disk: None,
         });
         self.wait(0)
     }
@@ -345,7 +353,7 @@ fn an_evicted_task_has_its_whole_time_to_save_unless_it_is_filling_the_disk() {
 
 #[test]
 fn a_kill_for_the_hosts_lack_of_memory_is_not_blamed_on_the_task() {
-    let reached = Reached { killed: 1, host_ran_out: true, refused: 0 };
+    let reached = Reached { killed: 1, lack: crate::Lack::Hosts, refused: 0 };
     for (task, end) in
         [(task(Class::BestEffort, true), "Evicted"), (task(Class::Reserved, false), "Backoff")]
     {
@@ -355,6 +363,15 @@ fn a_kill_for_the_hosts_lack_of_memory_is_not_blamed_on_the_task() {
         assert!(said.contains(end) && said.contains("its host ran out of memory"), "{said}");
         assert!(!said.contains("raise"), "{said}");
     }
+}
+
+#[test]
+fn a_kill_for_an_unknown_lack_of_memory_blames_nobody() {
+    let mut host = Host::running(&task(Class::BestEffort, true));
+    let reached = Reached { killed: 1, lack: crate::Lack::Unknown, refused: 0 };
+    host.life.handle_limits(host.now, ONE, reached);
+    let said = host.exited(1, Exit::Signal(9), true);
+    assert!(said.contains("Evicted") && said.contains("or for its host's lack"), "{said}");
 }
 
 #[test]
@@ -526,8 +543,14 @@ fn restored_servers_hear_again_of_an_end_that_only_the_old_ones_confirmed() {
 
 fn with_volume(held: bool) -> TaskAssignment {
     let id = "job.0.7".parse().unwrap();
-    let volume =
-        Some(VolumeUse { id, must_exist: true, moved_from: Vec::new(), held, source: None });
+    let volume = Some(VolumeUse {
+        id,
+        must_exist: true,
+        moved_from: Vec::new(),
+        held,
+        source: None,
+        evidence: Default::default(),
+    });
     TaskAssignment { volume, ..task(Class::Reserved, false) }
 }
 
@@ -650,7 +673,7 @@ fn only_a_programs_own_failures_after_a_spell_of_work_count_as_crashes() {
         (12, Exit::Code(1), Some(&1)),
         (12, Exit::Signal(9), Some(&1)),
         (12, Exit::Signal(11), Some(&2)),
-        (70, Exit::Code(1), Some(&1)),
+        (70, Exit::Code(1), Some(&3)),
         (12, Exit::Code(0), None),
         (12, Exit::Code(124), None),
     ];

@@ -1,4 +1,4 @@
-//! The agent's side: finds the keeper, or starts one, and replaces it when it fails.
+//! The agent's side: finds the keeper, or starts one, and talks to it.
 
 use std::{
     collections::VecDeque,
@@ -12,11 +12,11 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use futures::{SinkExt, StreamExt, stream::BoxStream};
+use futures::{SinkExt, StreamExt};
 use rustix::process::{Pid, geteuid};
 use tailbound_model::Mono;
 use tailbound_transport::{clock, daemon, vital};
-use tokio::{io::AsyncReadExt, net::UnixStream, sync::mpsc};
+use tokio::{io::AsyncReadExt, net::UnixStream, sync::mpsc, task::JoinHandle};
 
 use super::{Identity, Request, Update, protocol};
 use crate::{
@@ -33,7 +33,7 @@ const QUEUE: usize = 4096;
 /// A connection to a keeper.
 pub struct Client {
     requests: mpsc::Sender<Request>,
-    updates: BoxStream<'static, io::Result<Update>>,
+    updates: mpsc::UnboundedReceiver<Update>,
     /// Heartbeats sent since the keeper last spoke. Counted, not timed, since the time may have
     /// passed with the agent itself paused.
     unanswered: u32,
@@ -45,13 +45,21 @@ pub struct Client {
     pub file_limit: u64,
 }
 
+/// A new connection.
+pub struct Greeted {
+    pub client: Client,
+    pub first: Update,
+    /// Ends when the connection fails or the client gives it up, whether or not the client is polled.
+    pub carrier: JoinHandle<()>,
+}
+
 impl Client {
     /// The interval between heartbeats.
     pub const HEARTBEAT: Duration = Duration::from_secs(1);
 
-    /// Connects to the host's keeper, and returns its first update. A keeper that does not answer,
+    /// Connects to the host's keeper. One that does not answer,
     /// or speaks another format, is replaced; its tasks carry on.
-    pub async fn connect(folder: &Folder) -> anyhow::Result<(Self, Update)> {
+    pub async fn connect(folder: &Folder) -> anyhow::Result<Greeted> {
         if let Some(Ok(greeted)) = timeout(KEEPER_TIMEOUT / 4, Self::greet(folder)).await {
             return Ok(greeted);
         }
@@ -81,20 +89,36 @@ impl Client {
         greeted
     }
 
-    async fn greet(folder: &Folder) -> io::Result<(Self, Update)> {
+    async fn greet(folder: &Folder) -> io::Result<Greeted> {
         let ((_private, path), told_through) = (folder.keeper_socket()?, clock::now());
-        let (mut outgoing, mut updates) = protocol::split(UnixStream::connect(path).await?);
-        let first = updates.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
+        let (mut outgoing, mut incoming) = protocol::split(UnixStream::connect(path).await?);
+        let first = incoming.next().await.ok_or(io::ErrorKind::UnexpectedEof)??;
         let (requests, mut queue) = mpsc::channel(QUEUE);
-        tokio::spawn(vital::task(async move {
-            while let Some(request) = queue.recv().await
-                && outgoing.send(request).await.is_ok()
-            {}
+        // Each launch brings four updates at most, and each heartbeat one.
+        let (heard, updates) = mpsc::unbounded_channel();
+        let carrier = tokio::spawn(vital::task(async move {
+            let write = async {
+                while let Some(request) = queue.recv().await
+                    && outgoing.send(request).await.is_ok()
+                {}
+                heard.closed().await;
+            };
+            let read = async {
+                while let Some(Ok(update)) = incoming.next().await
+                    && heard.send(update).is_ok()
+                {}
+            };
+            tokio::select! {
+                () = write => {}
+                () = read => {}
+                () = heard.closed() => {}
+            }
         }));
-        let (updates, sent) = (updates.boxed(), VecDeque::new());
+        let sent = VecDeque::new();
         let file_limit =
             file_limit(folder).unwrap_or(super::OPEN_FILES).min(daemon::file_limit() as u64);
-        Ok((Self { requests, updates, unanswered: 0, sent, told_through, file_limit }, first))
+        let client = Self { requests, updates, unanswered: 0, sent, told_through, file_limit };
+        Ok(Greeted { client, first, carrier })
     }
 
     /// Queues a request. If it cannot be, the connection counts as failed.
@@ -104,16 +128,16 @@ impl Client {
             self.sent.push_back(clock::now());
         }
         if self.requests.try_send(request).is_err() {
-            self.updates = futures::stream::empty().boxed();
+            self.updates.close();
         }
     }
 
     /// The next update, or `None` once the connection has failed.
     pub async fn next(&mut self) -> Option<Update> {
         if Self::HEARTBEAT * self.unanswered > KEEPER_TIMEOUT {
-            return None;
+            self.updates.close();
         }
-        let update = self.updates.next().await?.ok()?;
+        let update = self.updates.recv().await?;
         self.unanswered = 0;
         if let Update::Alive { all_told } = update {
             self.told_through =
@@ -141,8 +165,6 @@ pub fn own_command(name: &str, folder: &Folder) -> Command {
 fn start(folder: &Folder) -> io::Result<tokio::process::Child> {
     let mut command = own_command("agent-reaper", folder);
     command.env_clear().env("NO_COLOR", "1").current_dir("/");
-    // Without cgroups, `isolation` keeps its state in the temporary folder.
-    command.env("TMPDIR", std::env::temp_dir());
     command.envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
     command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(File::create(folder.keeper_log())?);
     tokio::process::Command::from(command).spawn()
@@ -188,17 +210,25 @@ pub fn end_helpers(folder: &Folder) -> anyhow::Result<()> {
 }
 
 fn is_helper(pid: u64, folder: &Folder) -> bool {
-    const NAMES: [&str; 4] =
-        ["agent-reaper", "agent-keeper", "agent-router", "agent-router-worker"];
     // A command line is read under a lock that a frozen or starved task may hold, so tasks are passed over.
     let process = PathBuf::from(format!("/proc/{pid}"));
-    let may_be = process.metadata().is_ok_and(|it| it.uid() == geteuid().as_raw())
-        && process.join("cwd").read_link().is_ok_and(|it| it == Path::new("/"));
-    let line =
-        may_be.then(|| std::fs::read(process.join("cmdline")).ok()).flatten().unwrap_or_default();
+    process.metadata().is_ok_and(|it| it.uid() == geteuid().as_raw())
+        && process.join("cwd").read_link().is_ok_and(|it| it == Path::new("/"))
+        && folder_of(pid).is_some_and(|path| path.starts_with(folder.root()))
+}
+
+/// The folders that the helper processes of all this machine's users name.
+pub fn folders_in_use() -> impl Iterator<Item = PathBuf> {
+    folder::numbered("/proc".as_ref()).into_iter().filter_map(folder_of)
+}
+
+fn folder_of(helper: u64) -> Option<PathBuf> {
+    const NAMES: [&str; 4] =
+        ["agent-reaper", "agent-keeper", "agent-router", "agent-router-worker"];
+    let line = std::fs::read(format!("/proc/{helper}/cmdline")).ok()?;
     let mut words = line.split(|byte| *byte == 0).skip(1).map(OsStr::from_bytes);
-    words.next().is_some_and(|name| NAMES.iter().any(|it| name == *it))
-        && words.next().is_some_and(|path| Path::new(path).starts_with(folder.root()))
+    words.next().filter(|name| NAMES.iter().any(|it| name == it))?;
+    words.next().map(PathBuf::from)
 }
 
 #[cfg(test)]

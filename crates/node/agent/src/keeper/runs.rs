@@ -6,12 +6,11 @@ use std::{
     io,
     os::fd::OwnedFd,
     rc::{Rc, Weak},
-    time::{Duration, SystemTime},
 };
 
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
-use tailbound_isolation::{Isolation, TaskKey};
+use tailbound_isolation::Isolation;
 use tailbound_lifecycle::Exit;
 use tailbound_model::{Mono, Secret, TaskId};
 use tailbound_transport::{clock, vital};
@@ -24,7 +23,6 @@ use tokio::{
 
 use super::{
     custody,
-    mounts::{Held, Mounts},
     output::{self, Copier, Pace},
     overrun::Race,
     process::{self, Identity},
@@ -33,15 +31,12 @@ use super::{
     spawn, stage,
 };
 use crate::{
-    brand::{Brand, has_cgroups},
     delivery,
     folder::{self, Folder},
+    groups,
     logs::Writer,
     record::Record,
 };
-
-/// A process that has left its group may still be ending for this long.
-const LAST_STEPS: Duration = Duration::from_millis(250);
 
 /// A task's `run` file.
 #[derive(Serialize, Deserialize)]
@@ -75,9 +70,6 @@ struct Shared {
     aftermaths: RefCell<BTreeMap<TaskId, Aftermath>>,
     copiers: RefCell<BTreeMap<TaskId, Copying>>,
     pace: Pace,
-    mounts: Mounts,
-    /// With the attempt that each belongs to.
-    held: RefCell<BTreeMap<TaskId, (TaskKey, u32, Held)>>,
     /// The processes that wait for their release.
     waiting: RefCell<BTreeMap<TaskId, Forked>>,
     /// Each launch sends four updates at most, and the agent awaits them before it launches more.
@@ -86,8 +78,8 @@ struct Shared {
 
 impl Runs {
     /// Takes over whatever an earlier keeper left.
-    pub fn recover(folder: Folder, isolation: Isolation, mounts: Mounts) -> io::Result<Self> {
-        let (runs, aftermaths, copiers, pace, held, waiting, agent) = Default::default();
+    pub fn recover(folder: Folder, isolation: Isolation) -> io::Result<Self> {
+        let (runs, aftermaths, copiers, pace, waiting, agent) = Default::default();
         let this = Self(Rc::new(Shared {
             folder,
             isolation,
@@ -95,8 +87,6 @@ impl Runs {
             aftermaths,
             copiers,
             pace,
-            mounts,
-            held,
             waiting,
             agent,
         }));
@@ -111,6 +101,10 @@ impl Runs {
                 {
                     let (pid, started) = (process.pid, stored.started);
                     stored.run.state = RunState::Running { pid, started };
+                    // Its first reaper may be dead, or of a release that held no namespaces.
+                    if !stored.committed {
+                        let _it_may_have_ended = custody::hand_over_mounts(pid);
+                    }
                     spawn_local(vital::task(this.clone().watch(
                         task,
                         stored.run.attempt,
@@ -179,7 +173,6 @@ impl Runs {
         };
         self.0.runs.borrow_mut().insert(task, stored);
         self.0.aftermaths.borrow_mut().remove(&task);
-        self.0.held.borrow_mut().remove(&task);
         // SAFETY: passed on to the caller.
         if let Err(error) = unsafe { self.fork(launch) } {
             self.fail(task, attempt, error);
@@ -188,7 +181,7 @@ impl Runs {
 
     pub fn kill(&self, task: TaskId) {
         if let Some(Forked { pid, attempt, .. }) = self.0.waiting.borrow_mut().remove(&task) {
-            self.abort(task, pid, attempt);
+            abort(pid);
             return self.update(task, attempt, RunState::Exited(Exit::Unseen));
         }
         let runs = self.0.runs.borrow();
@@ -213,10 +206,8 @@ impl Runs {
         let tasks = Vec::from_iter(self.0.runs.borrow().keys().copied());
         tasks.into_iter().for_each(|task| self.kill(task));
         // A successor does this itself, and its tasks have the same brand.
-        if !self.0.folder.agent_lock().exists()
-            && let Some(brand) = Brand::of(&self.0.folder, &self.0.isolation)
-        {
-            brand.kill_once();
+        if !self.0.folder.agent_lock().exists() {
+            groups::branded(&self.0.folder.key()).iter().for_each(Identity::kill);
         }
     }
 
@@ -232,7 +223,7 @@ impl Runs {
     ///
     /// No other thread may take a lock.
     unsafe fn fork(&self, launch: &Launch) -> io::Result<()> {
-        let Shared { folder, isolation, mounts, held, .. } = &*self.0;
+        let Shared { folder, isolation, .. } = &*self.0;
         let task = launch.key.task;
         let output = output::create(&folder.output(task), launch.user, launch.key.committed)?;
         self.copy_output(task, &launch.secrets, launch.key.committed, false)?;
@@ -250,13 +241,12 @@ impl Runs {
                 it.run.attempt == launch.attempt && Some(it.started) >= started && !it.has_exited()
             })
         };
-        let (work, brand) = (folder.work(task), Brand::of(folder, isolation));
+        let work = folder.work(task);
         // SAFETY: passed on to the caller.
-        let (pid, failure) = unsafe {
-            spawn::fork(launch, (isolation, brand), &work, &output, is_written_down, copy)
-        }?;
+        let (pid, failure) =
+            unsafe { spawn::fork(launch, isolation, &work, &output, is_written_down, copy) }?;
         if launch.namespaces && !launch.key.committed {
-            held.borrow_mut().insert(task, (launch.key, launch.attempt, mounts.hold(pid)));
+            let _it_may_have_ended = custody::hand_over_mounts(pid.as_raw_pid() as u32);
         }
         let forked = Forked { pid, failure, attempt: launch.attempt };
         if !launch.is_held {
@@ -273,7 +263,7 @@ impl Runs {
         let attempt = forked.attempt;
         self.0.runs.borrow_mut().entry(task).and_modify(|it| it.started = clock::now());
         if spawn::has_given_up(&forked.failure) {
-            self.abort(task, forked.pid, attempt);
+            abort(forked.pid);
             let exit = Exit::Hindered("its process was killed while it waited to start".into());
             self.update(task, attempt, RunState::Exited(exit));
         } else if let Err(error) = self.let_go(task, forked) {
@@ -297,16 +287,7 @@ impl Runs {
             Ok(())
         };
         // A process that is not written down could be started twice, so it may not run at all.
-        watch().inspect_err(|_| self.abort(task, pid, attempt))
-    }
-
-    /// Ends a process that was never let go.
-    fn abort(&self, task: TaskId, pid: Pid, attempt: u32) {
-        spawn_local(self.clone().release_mounts(task, attempt));
-        let _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL);
-        if let Ok(handle) = rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty()) {
-            spawn_local(process::wait(handle, || ()));
-        }
+        watch().inspect_err(|_| abort(pid))
     }
 
     fn fail(&self, task: TaskId, attempt: u32, error: io::Error) {
@@ -352,7 +333,11 @@ impl Runs {
     async fn watch(self, task: TaskId, attempt: u32, handle: OwnedFd, failure: Option<UnixStream>) {
         let started = self.0.runs.borrow().get(&task).map(|stored| stored.started);
         let deadline = started.and_then(|started| deadline(&self.0.folder, task, started));
-        let race = deadline.and_then(|deadline| Race::start(&handle, deadline).ok());
+        let has_ended = lives(&self.0.folder, task) == Some(false);
+        let is_in_doubt = failure.is_none() && has_ended && is_unwitnessed(&self.0.folder, task);
+        let race = deadline
+            .filter(|_| !is_in_doubt)
+            .and_then(|deadline| Race::start(&handle, deadline).ok());
         let mut reason = String::new();
         if let Some(mut failure) = failure {
             let _ = failure.read_to_string(&mut reason).await;
@@ -371,7 +356,7 @@ impl Runs {
             note_overrun(&self.0.folder, task);
         }
         let (exit, zombie) = ended.ok().unzip();
-        let exit = match (exit.unwrap_or(Exit::Unseen), &main) {
+        let exit = match (exit.filter(|_| !is_in_doubt).unwrap_or(Exit::Unseen), &main) {
             (Exit::Unseen, Some(main)) => reaper::await_note(&self.0.folder, task, main).await,
             (exit, _) => exit,
         };
@@ -389,28 +374,9 @@ impl Runs {
             self.0.aftermaths.borrow_mut().insert(task, Aftermath { written, started, full });
             self.tell(Update::Ended(task, Aftermath { written, started, full }));
         }
-        self.note_if_vacated(task, attempt);
         let exit = if reason.is_empty() { exit } else { Exit::NotStarted(reason) };
         self.update(task, attempt, RunState::Exited(exit));
         drop(zombie);
-        self.release_mounts(task, attempt).await;
-    }
-
-    /// Notes that a launch with volumes has no process left, for an agent that is away. Only a cgroup
-    /// can tell, since a daemon leaves its task's session.
-    fn note_if_vacated(&self, task: TaskId, attempt: u32) {
-        let Shared { folder, isolation, .. } = &*self.0;
-        if has_cgroups(isolation)
-            && let Ok(Some(Record { memo, .. })) = Record::load(&folder.record(task))
-            && memo.assignment.volume.is_some()
-            && isolation
-                .task(crate::launch::key(task, &memo.assignment))
-                .is_empty()
-                .unwrap_or(false)
-            && let Err(error) = std::fs::write(folder.vacated(task), attempt.to_string())
-        {
-            tracing::warn!(%task, %error, "cannot note when a task left its volumes");
-        }
     }
 
     /// Notes a task that is alive after its `timeout`, for an agent that is away until it has ended.
@@ -420,18 +386,6 @@ impl Runs {
             note_if_alive(&self.0.folder, task);
         }
         std::future::pending().await
-    }
-
-    /// Lets go of the attempt's namespace, and with it of its shared memory, once its last process has.
-    async fn release_mounts(self, task: TaskId, attempt: u32) {
-        let key = || Some(self.0.held.borrow().get(&task).filter(|it| it.1 == attempt)?.0);
-        while let Some(task_key) = key() {
-            let is_empty = self.0.isolation.task(task_key).pids().unwrap_or_default().is_empty();
-            tokio::time::sleep(LAST_STEPS).await;
-            if is_empty && key().is_some() {
-                self.0.held.borrow_mut().remove(&task);
-            }
-        }
     }
 
     fn update(&self, task: TaskId, attempt: u32, state: RunState) {
@@ -447,6 +401,14 @@ impl Runs {
             tracing::warn!(%task, %error, "cannot store an exit");
         }
         self.tell(Update::Run(task, stored.run.clone()));
+    }
+}
+
+/// Ends a process that was never let go.
+fn abort(pid: Pid) {
+    let _ = rustix::process::kill_process(pid, rustix::process::Signal::KILL);
+    if let Ok(handle) = rustix::process::pidfd_open(pid, rustix::process::PidfdFlags::empty()) {
+        spawn_local(process::wait(handle, || ()));
     }
 }
 
@@ -478,10 +440,20 @@ fn note_overrun(folder: &Folder, task: TaskId) {
     }
 }
 
+/// Whether the task's `timeout` has passed with nobody seeing it alive then. An exit that is first seen
+/// now may have come on either side of it.
+pub fn is_unwitnessed(folder: &Folder, task: TaskId) -> bool {
+    stored_deadline(folder, task).is_some_and(|it| it < clock::now())
+        && !folder.overran(task).exists()
+}
+
+fn stored_deadline(folder: &Folder, task: TaskId) -> Option<Mono> {
+    deadline(folder, task, folder::load::<Stored>(&folder.run(task)).ok()?.started)
+}
+
 /// Does for the `tasks` of a dead keeper what that did at their timeouts. It returns after the last.
 pub fn witness_timeouts(folder: &Folder, tasks: Vec<TaskId>) {
-    let started = |task| Some(folder::load::<Stored>(&folder.run(task)).ok()?.started);
-    let due = tasks.into_iter().filter_map(|it| Some((deadline(folder, it, started(it)?)?, it)));
+    let due = tasks.into_iter().filter_map(|it| Some((stored_deadline(folder, it)?, it)));
     for (deadline, task) in BTreeSet::from_iter(due) {
         std::thread::sleep(deadline.since(clock::now()));
         note_if_alive(folder, task);
@@ -503,18 +475,6 @@ pub fn launched(folder: &Folder, task: TaskId) -> Option<Launched> {
 /// Whether the main process of the task's latest launch lives now, if a keeper wrote it down.
 pub fn lives(folder: &Folder, task: TaskId) -> Option<bool> {
     Some(!launched(folder, task)?.process.has_ended())
-}
-
-/// A time from which the task's latest launch is known to have had no process.
-pub fn vacated_at(folder: &Folder, task: TaskId) -> Option<SystemTime> {
-    let Stored { run, process, .. } = folder::load(&folder.run(task)).ok()?;
-    if process?.is_of_an_earlier_boot() {
-        let up = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
-        return SystemTime::now().checked_sub(up.try_into().ok()?);
-    }
-    let note = folder.vacated(task);
-    std::fs::read_to_string(&note).ok().filter(|it| *it == run.attempt.to_string())?;
-    note.metadata().ok()?.modified().ok()
 }
 
 /// The main processes whose ends no keeper has written down.

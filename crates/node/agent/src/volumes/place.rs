@@ -12,12 +12,9 @@ use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags};
 use tailbound_model::HostName;
 use tailbound_transport::write_private;
-use tailbound_wire::VolumeId;
+use tailbound_wire::VolumeDisk;
 
-use super::{
-    disks::{Mounts, make},
-    origin::Origin,
-};
+use super::disks::{Mounts, make};
 use crate::{
     folder::Folder,
     teardown::{self, Groups},
@@ -38,9 +35,7 @@ pub struct Place {
     tasks: Folder,
     /// The files that hold a [`LastSeen`].
     notes: [PathBuf; 2],
-    origin: Origin,
-    /// Has a copy of each file of [`MISSING`], in case the task folder is emptied.
-    waits: PathBuf,
+    data_dir: PathBuf,
     /// What [`GROUPS`] should hold, once the agent has opened its groups.
     groups: Option<Vec<u8>>,
     /// Two claims at once would write the same drafts.
@@ -50,12 +45,12 @@ pub struct Place {
 }
 
 impl Place {
-    /// Fails if tasks that this agent cannot adopt may be using the volumes, or if they are a clone's.
+    /// Fails if tasks that this agent cannot adopt may be using the volumes.
     pub fn open(
         given: Option<&Path>,
         host: &HostName,
         tasks: &Folder,
-        data_dir: &Path,
+        (data_dir, has_new_key): (&Path, bool),
     ) -> anyhow::Result<Self> {
         let parent = match given {
             Some(given) => {
@@ -71,12 +66,18 @@ impl Place {
         if let Some(parent) = parent.as_ref().filter(|_| !notes.iter().any(|it| it.exists())) {
             inherit_markers(parent, host, tasks, data_dir)?;
         }
+        if let Some(parent) =
+            parent.clone().filter(|_| has_new_key && !notes.iter().any(|it| it.exists()))
+        {
+            // The data folder may be new because it was on that disk too.
+            let unknown = LastSeen { parent, mount_point: PathBuf::new() };
+            write_or_warn(&notes[1], &serde_json::to_vec(&unknown)?);
+        }
         let this = Self {
             parent,
             tasks: tasks.clone(),
             notes,
-            origin: Origin::of(data_dir),
-            waits: data_dir.join(MISSING),
+            data_dir: data_dir.into(),
             groups: None,
             claiming: Mutex::new(()),
             _lock,
@@ -94,35 +95,30 @@ impl Place {
         Ok(this)
     }
 
-    /// A file that exists from when a replica's data is found missing until it is back.
-    pub fn wait_for(&self, id: &VolumeId) -> PathBuf {
-        self.tasks.private().join(MISSING).join(id.to_string())
+    /// The folders in which release 0.5 had a file for each replica whose data it had found missing.
+    pub fn former_waits(&self) -> [PathBuf; 2] {
+        [self.tasks.private().join(MISSING), self.data_dir.join(MISSING)]
     }
 
-    pub fn begin_wait(&self, id: &VolumeId) {
-        self.copy_wait(id);
-        mark(&self.wait_for(id));
+    /// Takes the servers' word for where the disk was, if the host has enrolled afresh and has none of its own.
+    pub fn recall_disk(&self, told: Option<&VolumeDisk>) {
+        let _alone = self.claiming.lock();
+        let [_, note] = &self.notes;
+        let Some(unknown) = LastSeen::read(note).filter(LastSeen::is_unknown) else { return };
+        let told = told.filter(|it| unknown.parent == Path::new(&it.parent));
+        let mount_point = told.map_or("/", |it| &it.mount_point).into();
+        let recalled = serde_json::to_vec(&LastSeen { mount_point, ..unknown });
+        write_or_warn(note, &recalled.unwrap_or_default());
     }
 
-    pub fn copy_wait(&self, id: &VolumeId) {
-        mark(&self.waits.join(id.to_string()));
+    /// Where the disk was mounted at the last claim.
+    pub fn mount_point(&self) -> Option<PathBuf> {
+        self.notes.iter().find_map(|it| Some(LastSeen::read(it)?.mount_point))
     }
 
-    pub fn end_wait(&self, id: &VolumeId) {
-        for file in [self.wait_for(id), self.waits.join(id.to_string())] {
-            let _at_worst_it_waits_again = fs::remove_file(file);
-        }
-    }
-
-    /// An operator deletes one file. If their whole folder is gone, nobody has said that any copy is whole.
-    fn recall_waits(&self) -> std::io::Result<()> {
-        let folder = self.tasks.private().join(MISSING);
-        if self.tasks.private().is_dir() && !folder.try_exists()? && self.waits.try_exists()? {
-            for file in fs::read_dir(&self.waits)? {
-                write_private(&folder.join(file?.file_name()), b"")?;
-            }
-        }
-        Ok(())
+    /// The folder, whether or not it may be used.
+    pub fn parent(&self) -> Option<&Path> {
+        self.parent.as_deref()
     }
 
     /// The path that an earlier release gave a volume, which a program may have stored, if a link keeps it.
@@ -157,7 +153,9 @@ impl Place {
             );
         }
         // Before the first volume, it is the disk that the folder would be made on.
-        if let Some(mount_point) = parent.ancestors().find_map(|it| mounts.holding(it).ok()) {
+        if let Some(mount_point) = parent.ancestors().find_map(|it| mounts.holding(it).ok())
+            && !last.iter().any(|(_, last)| last.as_ref().is_some_and(LastSeen::is_unknown))
+        {
             let seen = Some(LastSeen { parent: parent.into(), mount_point });
             for (note, last) in last {
                 // A keeper acts on a folder that was deleted, so none may be made again.
@@ -174,9 +172,6 @@ impl Place {
         let _alone = self.claiming.lock();
         let parent = self.mounted()?;
         check_unused(parent, &self.tasks)?;
-        self.origin.check(parent)?;
-        self.origin.note(parent);
-        self.recall_waits().context("cannot read which replicas wait for their data")?;
         let tasks = (TASKS, self.tasks.root().as_os_str().as_bytes());
         for (name, own) in self.groups.as_deref().map(|it| (GROUPS, it)).into_iter().chain([tasks])
         {
@@ -236,12 +231,6 @@ pub fn pass_claim(parent: &Path, from: &Folder, to: &Folder) {
 pub fn write_or_warn(path: &Path, contents: &[u8]) {
     if let Err(error) = write_private(path, contents) {
         tracing::warn!("cannot write {}: {error}", path.display());
-    }
-}
-
-fn mark(file: &Path) {
-    if !file.exists() {
-        write_or_warn(file, b"");
     }
 }
 
@@ -392,13 +381,31 @@ mod tests {
             [&old, &new].map(|data| Folder::locate(Some(&task_dir), &host, data).unwrap());
         let seen = LastSeen { parent: disk.join("host"), mount_point: disk.clone() };
         write_private(&earlier.volume_disk(), &serde_json::to_vec(&seen).unwrap()).unwrap();
-        let open = || Place::open(Some(&disk), &host, &tasks, &new).unwrap();
+        let open = || Place::open(Some(&disk), &host, &tasks, (&new, false)).unwrap();
         let advice = open().mounted().unwrap_err().to_string();
         for note in advice.rsplit_once("delete ").unwrap().1.split(" and ") {
             assert!(open().mounted().is_err());
             fs::remove_file(note).unwrap();
         }
         open().mounted().unwrap();
+    }
+
+    #[test]
+    fn only_a_host_that_enrols_afresh_takes_the_servers_word_for_its_disk() {
+        for (has_new_key, told, is_away) in
+            [(true, "host", true), (true, "elsewhere", false), (false, "host", false)]
+        {
+            let (scratch, host) = (tempfile::tempdir().unwrap(), "host".parse().unwrap());
+            let (data, disk) = (scratch.path(), scratch.path().join("disk"));
+            let tasks = Folder::locate(Some(data), &host, data).unwrap();
+            let open = |is_new| Place::open(Some(&disk), &host, &tasks, (data, is_new)).unwrap();
+            // Its first agent hears nothing.
+            drop(open(has_new_key));
+            let [parent, mount_point] =
+                [&disk.join(told), &disk].map(|it| it.display().to_string());
+            open(false).recall_disk(Some(&VolumeDisk { parent, mount_point }));
+            assert_eq!(open(false).claim().is_err(), is_away, "{has_new_key} {told}");
+        }
     }
 
     #[test]
@@ -424,8 +431,12 @@ mod tests {
         let (scratch, host) = (tempfile::tempdir().unwrap(), "host".parse().unwrap());
         let (task_dir, given) = (scratch.path().join("tasks"), scratch.path().join("disk"));
         let tasks = Folder::locate(Some(&task_dir), &host, scratch.path()).unwrap();
-        let parent =
-            || Place::open(Some(&given), &host, &tasks, scratch.path()).unwrap().parent.unwrap();
+        let parent = || {
+            Place::open(Some(&given), &host, &tasks, (scratch.path(), false))
+                .unwrap()
+                .parent
+                .unwrap()
+        };
         fs::create_dir_all(tasks.former_volumes().join("db.0.1")).unwrap();
         assert_eq!(parent(), tasks.former_volumes());
         fs::create_dir_all(given.join("host/db.0.1")).unwrap();

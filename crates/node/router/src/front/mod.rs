@@ -6,7 +6,6 @@ mod request;
 mod routes;
 
 use std::{
-    convert::Infallible,
     io,
     net::SocketAddr,
     os::fd::{AsRawFd, RawFd},
@@ -20,11 +19,6 @@ use std::{
 
 use arc_swap::ArcSwap;
 use futures::FutureExt;
-use hyper::service::service_fn;
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto,
-};
 pub use ipnet::IpNet;
 use rustls::{
     ServerConfig,
@@ -34,15 +28,15 @@ use rustls::{
 };
 use socket2::{SockRef, TcpKeepalive};
 use tailbound_model::UnixMillis;
+use tailbound_routing::ClientKey;
 use tailbound_transport::crowd::{Connection, Connections};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::Semaphore,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
-use tokio_util::io::InspectReader;
+use tokio_util::{io::InspectReader, sync::CancellationToken};
 
 pub(crate) use self::patience::Exchange;
 pub use self::routes::Routes;
@@ -51,17 +45,24 @@ use self::{
     patience::{GREETING_LIMIT, LOOK_INTERVAL, Verdict, Visit},
 };
 use crate::{
-    Folder, reports,
+    Folder,
+    gate::Gate,
+    inbound::{Caller, Terms},
+    reports,
     socket::Brittle,
     table::Table,
-    trailers::{Trailed, Trailers},
-    upstream::{MAX_HEADERS, STREAM_WINDOW},
     worker::{BACKLOG, Shift, next_caller},
 };
 
-const MAX_STREAMS: u32 = 250;
-/// What the uploads of one HTTP/2 connection may have waiting together.
-const CONNECTION_WINDOW: u32 = 4 * STREAM_WINDOW;
+const TERMS: Terms = Terms {
+    buffer_bytes: MAX_HEAD_BYTES,
+    streams: 1000,
+    cancelled: 250,
+    frame_bytes: 512 << 10,
+    adds_date: true,
+};
+/// The kernel would take megabytes of an answer that its client does not read.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// How long a stopping gateway waits for its open requests.
 const DRAIN_LIMIT: Duration = Duration::from_secs(10);
 /// A close could cross a request, so for this long it says `Connection: close` in its answers instead.
@@ -105,7 +106,6 @@ pub struct Front {
     routes: Arc<Current>,
     tls: TlsAcceptor,
     connections: Arc<Connections>,
-    requests: Arc<Semaphore>,
     shift: Shift,
     answers: [AtomicU64; 5],
 }
@@ -114,7 +114,8 @@ pub struct Front {
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    // Each connection inherits these two.
+    // Each connection inherits these.
+    SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
     socket.bind(address)?;
@@ -132,11 +133,12 @@ impl Front {
         tls.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
         tls.ticketer = ring::Ticketer::new()?;
         Ok(Arc::new(Self {
-            table: Table::load(folder)?,
+            table: Table::load(folder, Gate::new(0, settings.max_connections), |_, it| {
+                it.target.is_some()
+            })?,
             routes,
             tls: Arc::new(tls).into(),
             connections: Connections::new(settings.max_connections),
-            requests: Arc::new(Semaphore::new(settings.max_connections)),
             shift: Shift::default(),
             answers: Default::default(),
             settings,
@@ -187,8 +189,9 @@ impl Front {
     async fn accept(self: &Arc<Self>, listener: TcpListener, is_tls: bool) {
         loop {
             let (stream, from) = next_caller(&listener).await;
+            let admitted = self.connections.try_admit(ClientKey::from(from.ip()).0);
             // A failure leaves the other listener, or the next client, the room that was made.
-            if let Ok(Some(place)) = timeout(LOOK_INTERVAL, self.connections.try_admit()).await {
+            if let Ok(Some(place)) = timeout(LOOK_INTERVAL, admitted).await {
                 self.shift.spawn(self.clone().greet(stream, from, place, is_tls));
             }
         }
@@ -224,35 +227,27 @@ impl Front {
         client: Client,
         place: Arc<Connection>,
     ) {
-        let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().max_buf_size(MAX_HEAD_BYTES).max_headers(MAX_HEADERS);
-        (builder.http2().max_concurrent_streams(MAX_STREAMS))
-            .max_pending_accept_reset_streams(MAX_STREAMS as usize)
-            .max_header_list_size(MAX_HEAD_BYTES as u32)
-            .max_send_buf_size(MAX_HEAD_BYTES)
-            .initial_stream_window_size(STREAM_WINDOW)
-            .initial_connection_window_size(CONNECTION_WINDOW);
-        let (visit, client) = (Visit::new(place, socket), Arc::new(client));
+        let (visit, client) =
+            (Visit::new(place, socket, self.table.gate.requests.clone()), Arc::new(client));
         let reader = visit.clone();
         let stream = InspectReader::new(stream, move |bytes: &[u8]| reader.note_read(bytes));
-        let (trailers, stream) = Trailers::on(stream);
-        let handler = service_fn(|request| {
-            let begun = visit.begin(self.requests.clone().try_acquire_owned().ok());
+        let answer = |request, pass| {
+            let begun = visit.begin(pass);
             let (front, client) = (self.clone(), client.clone());
-            let trailers = trailers.for_answer_to(&request);
-            async move {
-                let reply = front.answer(&client, request, begun).await;
-                Ok::<_, Infallible>(reply.map(|body| Trailed::new(body, trailers)))
-            }
+            async move { front.answer(&client, request, begun).await }
+        };
+        let (finish, mut is_closing) = (CancellationToken::new(), false);
+        let mut connection = pin!(async {
+            let heard = finish.run_until_cancelled(Caller::hear(stream)).await;
+            let Some(Ok(caller)) = heard else { return };
+            visit.set_http2(caller.is_http2);
+            caller.serve(&TERMS, answer, finish.cancelled()).await;
         });
-        let mut connection =
-            pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), handler));
-        let mut is_closing = false;
         let mut last_call = pin!(self.shift.over().then(|()| sleep(LAST_CALL)));
         loop {
             let verdict = tokio::select! {
                 biased;
-                _ = connection.as_mut() => return visit.leave_to_tunnel(),
+                () = connection.as_mut() => return visit.leave_to_tunnel(),
                 () = sleep(LOOK_INTERVAL) => visit.look(),
                 () = visit.place.evicted() => visit.make_way(),
                 () = &mut last_call, if !is_closing => Verdict::Finish,
@@ -261,7 +256,7 @@ impl Front {
                 Verdict::Stay => {}
                 Verdict::Idle | Verdict::Finish if !is_closing => {
                     is_closing = true;
-                    connection.as_mut().graceful_shutdown();
+                    finish.cancel();
                 }
                 Verdict::Finish => {}
                 Verdict::Idle | Verdict::Close => return,

@@ -86,7 +86,7 @@ async fn ask(rig: &Rig, line: &str, fields: &str) -> String {
     rig.exchange(&head.replace('\n', "\r\n")).await
 }
 
-async fn begin(rig: &Rig, request: &str) -> TcpStream {
+pub async fn begin(rig: &Rig, request: &str) -> TcpStream {
     let mut stream = TcpStream::connect(rig.address).await.unwrap();
     stream.write_all(request.replace('\n', "\r\n").as_bytes()).await.unwrap();
     stream
@@ -151,6 +151,34 @@ async fn only_a_trusted_proxy_can_say_who_the_client_is() {
     let seen =
         ask(&gateway(100, &["127.0.0.0/8"]).await, "GET /", &format!("Host: bank\n{claims}")).await;
     assert!(seen.contains(r#""x-forwarded-for": "6.6.6.6, 127.0.0.1""#), "{seen}");
+}
+
+#[tokio::test]
+async fn a_trusted_proxy_may_say_in_any_common_way_how_the_client_came() {
+    let rig = gateway(100, &["127.0.0.0/8"]).await;
+    for (claim, status) in [
+        ("X-Forwarded-Proto: wss", " 200 "),
+        ("Forwarded: for=6.6.6.6;Proto=\"https\"", " 200 "),
+        ("X-Forwarded-Proto: ws", " 308 "),
+        ("Forwarded: proto=https, for=6.6.6.6;proto=http", " 308 "),
+    ] {
+        let seen = ask(&rig, "GET /", &format!("Host: bank\n{claim}")).await;
+        assert!(seen.contains(status), "{claim}: {seen}");
+    }
+    let seen = ask(&rig, "GET /", "Host: shop\nX-Forwarded-Host: outer").await;
+    assert!(seen.contains(r#""x-forwarded-host": "outer""#), "{seen}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn half_a_head_is_cut_off_at_the_limit() {
+    let rig = gateway(100, &[]).await;
+    // While this runs, the clock moves only when it is told to.
+    let (_running, ended) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || ended.recv());
+    let mut head = begin(&rig, "GET / HTTP/1.1\nHost: sh").await;
+    answered(&rig, "/", "").await;
+    tokio::time::advance(Duration::from_secs(10)).await;
+    head.read_u8().await.unwrap_err();
 }
 
 #[tokio::test]
@@ -289,7 +317,7 @@ async fn a_grpc_stream_may_go_unread_for_any_time() {
     }
 }
 
-async fn let_15_seconds_pass() {
+pub async fn let_15_seconds_pass() {
     // The gateway fills its buffers meanwhile.
     tokio::time::sleep(Duration::from_millis(50)).await;
     tokio::time::pause();

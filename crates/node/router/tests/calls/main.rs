@@ -1,7 +1,9 @@
 //! A router between real sockets.
 
+mod admission;
 mod damage;
 mod declined;
+mod direct;
 mod failures;
 mod front;
 mod passing;
