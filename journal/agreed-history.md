@@ -95,7 +95,7 @@ In order. Steps 1 and 2 are begun on the branch `wip/history`.
    Add `Receipt` to `ToHost`, and the `Way` to `Up`.
 6. **Relays** merge `Way::Again` apart from new deltas, by the second of their making, as `Backlog` does, within a limit in bytes. Probes must follow the leader's place in its inbox.
 7. **Reads.** `/latency`, `report` and `/incidents` confirm the quorum and read the manifest. `status`, the budget loop and `/metrics` take `Manifest::totals`.
-   The last 3 s have no coverage until they settle, so `status` must look that far back. Port `unreachable` and `was_answered`, which the sealer lacks.
+   The last 3 s have no coverage until they settle, so `status` must look that far back. Only the leader marks unreachable seconds, so a second with no leader has no mark.
 8. **The rolling upgrade.** Until version 3 is committed, an upgraded server confirms nothing, and asks an old peer for windows. Hosts keep their deltas meanwhile, for 85 minutes or more.
    The server with the highest `Progress::admitted` should lead for the import. After it, the leader answers an old agent with one old receipt for each server, and ignores its resends to followers.
 9. **A restore** has a manifest whose files are long gone. Save the manifest beside the files every minute, and have the restore adopt the folder's.

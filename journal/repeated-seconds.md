@@ -29,7 +29,7 @@ These figures are computed. What the history needs is weaker than a steady clock
 - **A host remembers the dates that it has closed** (`feed/src/host/lived.rs`). It closes a repeated one again, with its requests and
   tasks, but as unmeasured. An agent that follows another in the same boot takes the last ten minutes as closed.
 - **A server asks its peers for the time** whenever its own beacon takes over a second to come back from a relay. That is not
-  enough: the slow relay then delivers an older beacon, which looks like a clock that has been set back. So an overtaken beacon is ignored.
+  enough: the slow relay then delivers an older beacon, which brings back a clock that was fast. So an overtaken beacon is ignored. The first test had only slow clocks, and passed without that rule.
 - **An only server checks its clock against the top relays'** (`feed/src/relay_clocks.rs`). Each relay stamps the list of beacons that it
   already sends, and the server's own beacon in that list bounds the delay.
 

@@ -57,7 +57,6 @@ impl RelayClocks {
         if let wall @ UnixMillis(1..) = own.timing.relay_wall {
             let [least, most] = [now, own.sent.min(now)].map(|at| FleetTime::at(at, wall).offset);
             self.relays.insert(relay.clone(), (Bounds(least, most), now));
-            self.relays.retain(|_, (_, heard)| now.since(*heard) < MEMORY);
         }
     }
 
@@ -68,7 +67,8 @@ impl RelayClocks {
     }
 
     /// The server's `own` clock, unless the relays' outvote it.
-    pub fn check(&mut self, own: FleetTime) -> FleetTime {
+    pub fn check(&mut self, now: Mono, own: FleetTime) -> FleetTime {
+        self.relays.retain(|_, (_, heard)| now.since(*heard) < MEMORY);
         if self.relays.is_empty() {
             return own;
         }

@@ -1,4 +1,4 @@
-//! Which files make up the history. It is part of the replicated state, and a few hundred kilobytes at most.
+//! Which files make up the history. It is part of the replicated state, and takes under a megabyte.
 //!
 //! A seal adds *fresh* files of seconds to their minutes. A minute's rollup holds its other, *rolled* files, and
 //! an hour's rollup holds its minutes' rollups. A period is *coarse* once its finer files have been dropped.

@@ -55,6 +55,8 @@ struct Reading<'a, F> {
     known: Ranges,
     /// An earlier silence is one window, however long it is.
     listed_from: u64,
+    /// Whether it leaves out the seconds in which a job had no replica at all.
+    skips_taskless: bool,
 }
 
 impl<F: Files> Reading<'_, F> {
@@ -79,7 +81,8 @@ impl<F: Files> Reading<'_, F> {
         (job, own_from): (JobId, u64),
         which: Which,
     ) -> Result<Vec<Window>, Unreadable> {
-        let cells = self.cells(job)?.split_off(&(own_from, Tier::Second));
+        let mut cells = self.cells(job)?.split_off(&(own_from, Tier::Second));
+        cells.retain(|_, cell| !(self.skips_taskless && cell.is_taskless()));
         let holes = Holes::of(&rollup::holes(&mut self.holes, job)?);
         let (mut cells, mut windows, mut reached) = (cells.into_iter().peekable(), Vec::new(), 0);
         loop {
@@ -124,8 +127,8 @@ impl Manifest {
     ) -> Result<Vec<Window>, Unreadable> {
         let names: Names = load(files, self.names)?;
         let own_from = names.of_cell(query.job).map_or(0, |named| named.from);
-        self.reading(query.from..query.to, query.step, files)?
-            .windows((query.job, own_from), query.which)
+        let reading = self.reading(query.from..query.to, query.step, files)?;
+        Reading { skips_taskless: true, ..reading }.windows((query.job, own_from), query.which)
     }
 
     /// Gives `visit` each job's requests over all of `seconds`, in order of job.
@@ -206,6 +209,7 @@ impl Manifest {
             cells,
             holes,
             known: self.known(),
+            skips_taskless: false,
             listed_from: self.settled_until().saturating_sub(3600),
         })
     }

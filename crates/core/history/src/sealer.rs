@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use tailbound_feed::{Bundle, Cell, Names, Service, Stored, Tier};
+use tailbound_feed::{Bundle, Cell, Names, Service, Stored, Tier, callee_of};
 use tailbound_model::{HostName, JobId, Mono};
 
 use crate::{
@@ -104,6 +104,8 @@ pub struct Sealer {
     books: Books,
     names: Names,
     has_new_names: bool,
+    /// The latest marks of unreachable seconds. One that is forgotten stands, whatever callers report.
+    unreached: BTreeSet<(u64, JobId)>,
     progress: Progress,
     forgotten: Range<u64>,
     /// The history's age at some moment.
@@ -126,6 +128,7 @@ impl Sealer {
             books: load(files, manifest.books)?,
             names: load(files, manifest.names)?,
             has_new_names: false,
+            unreached: BTreeSet::new(),
             progress: manifest.progress.clone(),
             forgotten: manifest.forgotten.clone(),
             aged: (manifest.progress.age, now),
@@ -154,10 +157,27 @@ impl Sealer {
                 *measured = measured.saturating_add(it.measured);
                 *spans = spans.saturating_add(it.spans_measured);
             });
-        if is_new {
-            bundle.cells.into_iter().for_each(|(key, cell)| self.open.add(key, cell.into()));
+        for ((second, number), cell) in bundle.cells.into_iter().filter(|_| is_new) {
+            let requests = cell.series.requests();
+            if let Some(job) = callee_of(number).filter(|_| requests.count() > requests.errors())
+                && self.unreached.remove(&(second, job))
+            {
+                self.open.add((second, job), Stored::answered());
+            }
+            self.open.add((second, number), cell.into());
         }
         is_new
+    }
+
+    /// Notes the promises that have no replica ready on a host that is heard. Call it in every second.
+    pub fn handle_unreached(&mut self, now_second: u64, jobs: impl Iterator<Item = JobId>) {
+        for job in jobs {
+            self.open.add((now_second, job), Stored::unreached());
+            self.unreached.insert((now_second, job));
+            if self.unreached.len() > MAX_CELLS {
+                self.unreached.pop_first();
+            }
+        }
     }
 
     /// Takes the services that have promises, so that their names outlast them. Call it before each seal.

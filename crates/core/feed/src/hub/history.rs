@@ -417,7 +417,7 @@ impl History {
     /// Notes the promises that have no replica ready on a host that this server hears.
     pub fn handle_unreached(&mut self, now_second: u64, jobs: impl Iterator<Item = JobId>) {
         for job in jobs.filter(|_| self.behind_since.is_none()) {
-            self.state.store.add(now_second, job, Stored { unreachable: 1, ..Stored::default() });
+            self.state.store.add(now_second, job, Stored::unreached());
         }
     }
 

@@ -195,7 +195,7 @@ impl Store {
             && second >= self.rolled_until
             && self.get(second, job).is_some_and(|it| it.unreachable > 0 && !it.was_answered)
         {
-            self.add(second, job, Stored { was_answered: true, ..Stored::default() });
+            self.add(second, job, Stored::answered());
         }
     }
 

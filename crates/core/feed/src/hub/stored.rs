@@ -147,6 +147,16 @@ impl From<Cell> for Stored {
 }
 
 impl Stored {
+    /// Marks a second in which no replica was ready on a host that was heard.
+    pub fn unreached() -> Self {
+        Self { unreachable: 1, ..Self::default() }
+    }
+
+    /// Takes that mark back, since the job's callers were answered.
+    pub fn answered() -> Self {
+        Self { was_answered: true, ..Self::default() }
+    }
+
     /// The task-seconds that should have reported.
     pub fn expected(&self) -> u64 {
         self.cell.tasks.saturating_add(self.presumed.saturating_sub(self.excused))
@@ -158,7 +168,7 @@ impl Stored {
     }
 
     /// Whether it tells only that the job had no replica to measure.
-    pub(super) fn is_taskless(&self) -> bool {
+    pub fn is_taskless(&self) -> bool {
         self.unreachable > 0 && self.weight() == 0 && self.presumed == 0 && self.excused == 0
     }
 

@@ -189,19 +189,21 @@ fn a_server_behind_slow_relays_asks_its_peers_and_no_late_beacon_undoes_their_an
     let own = |now, skew| FleetTime::at(now, wall(now, skew));
     let all = |sent, skew| [0, 1, 2].map(|index| beacon(index, sent, skew));
     let (began, slow) = (Mono(1_000_000_000), Duration::from_secs(3));
-    let mut clock = FleetClock::new(own(began, -12));
-    clock.handle_relayed(began, own(began, -12), Incarnation(0), &all(began, -12));
-    assert!(!clock.lacks_beacons(began + TICK));
+    for wrong in [-12, 12] {
+        let mut clock = FleetClock::new(own(began, wrong));
+        clock.handle_relayed(began, own(began, wrong), Incarnation(0), &all(began, wrong));
+        assert!(!clock.lacks_beacons(began + TICK));
 
-    // All clocks have been put right, and the relay still brings what was sent before.
-    let now = began + slow;
-    clock.handle_relayed(now, own(now, 0), Incarnation(0), &all(began + TICK, -12));
-    assert!(clock.lacks_beacons(now));
-    clock.handle_fetched(now, own(now, 0), now, &all(now, 0));
-    assert_eq!(clock.time(), own(now, 0));
-    let now = now + TICK;
-    clock.handle_relayed(now, own(now, 0), Incarnation(0), &all(began + 2 * TICK, -12));
-    assert_eq!(clock.time(), own(now, 0));
+        // All clocks have been put right, and the relay still brings what was sent before.
+        let now = began + slow;
+        clock.handle_relayed(now, own(now, 0), Incarnation(0), &all(began + TICK, wrong));
+        assert!(clock.lacks_beacons(now));
+        clock.handle_fetched(now, own(now, 0), now, &all(now, 0));
+        assert_eq!(clock.time(), own(now, 0));
+        let now = now + TICK;
+        clock.handle_relayed(now, own(now, 0), Incarnation(0), &all(began + 2 * TICK, wrong));
+        assert_eq!(clock.time(), own(now, 0));
+    }
 }
 
 /// The error, in seconds, of the only server's time once it has heard relays with these `skews`.
@@ -211,7 +213,7 @@ fn checked(clocks: &mut RelayClocks, now: Mono, own: i64, skews: &[i64]) -> i64 
         ours.timing.relay_wall = wall(now - TICK, *skew);
         clocks.handle_relayed(now, &name(format!("relay-{index}")), Incarnation(0), &[ours]);
     }
-    let time = clocks.check(FleetTime::at(now, wall(now, own))).millis(now);
+    let time = clocks.check(now, FleetTime::at(now, wall(now, own))).millis(now);
     (time.0 as i64 - wall(now, 0).0 as i64 + 500).div_euclid(1000)
 }
 
@@ -235,5 +237,8 @@ fn the_only_server_outvotes_or_is_outvoted_by_its_relays_whichever_clock_is_wron
         let steps = [(0, 0), (wrong, 0), (0, 0), (0, wrong), (wrong, wrong), (0, 0)];
         let errors = steps.map(|(own, relay)| checked(&mut clocks, now, own, &[relay]));
         assert_eq!(errors, [0, 0, 0, 0, wrong, 0]);
+        let silent =
+            [500, 700].map(|it| checked(&mut clocks, now + Duration::from_secs(it), wrong, &[]));
+        assert_eq!(silent, [0, wrong], "a relay that is gone does not keep its vote for ever");
     }
 }

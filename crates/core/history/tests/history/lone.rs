@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use tailbound_feed::{ALL_BATCH, Attempts, Bundle, Cell, Window, WindowQuery};
+use tailbound_feed::{ALL_BATCH, Attempts, Bundle, Cell, Window, WindowQuery, called};
 use tailbound_history::{
     Change, Chore, Draft, Life, Manifest, Outbox, Outcome, Sealer, Stale, Unreadable,
 };
@@ -252,6 +252,27 @@ fn an_account_has_a_stopped_service_by_its_name_and_none_of_another_job_with_its
     lone.service = "other".parse().ok();
     lone.run(14);
     assert_eq!(read(&lone, "").2, [("other".into(), 20 * REQUESTS)]);
+}
+
+#[test]
+fn a_second_is_unreachable_unless_it_had_requests_or_its_callers_were_answered() {
+    let mut lone = Lone::new(u64::MAX);
+    let mut router = Outbox::new(Incarnation(2), 1 << 20);
+    for (running, is_answered) in [(1, false), (0, true), (0, false), (0, false), (1, false)] {
+        lone.hosts.iter_mut().for_each(|host| host.running = running);
+        lone.sealer.handle_unreached(lone.second, [JOB].into_iter());
+        let mut calls = delta(&lone.hosts[0].name, lone.second);
+        let cell = Cell { series: requests(is_answered.into(), 3), ..Cell::default() };
+        calls.cells.insert((lone.second, called(JOB)), cell);
+        lone.run(1);
+        lone.sealer.handle_bundle(lone.now, router.push(lone.now, calls));
+    }
+    // Once from the seconds, and once from their rollup.
+    for _ in 0..2 {
+        lone.run(100);
+        let account = lone.manifest.account(EPOCH..EPOCH + 60, None, &lone.disk).unwrap();
+        assert_eq!(account.services[0].2.unreachable_seconds, 2);
+    }
 }
 
 #[test]

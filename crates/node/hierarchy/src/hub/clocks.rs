@@ -52,7 +52,7 @@ impl Shared {
     pub(super) fn read_clocks(&self) -> (Mono, FleetTime) {
         let mut relays = self.relay_clocks.lock();
         let (now, own) = read_clocks();
-        (now, if self.is_only_server.load(Relaxed) { relays.check(own) } else { own })
+        (now, if self.is_only_server.load(Relaxed) { relays.check(now, own) } else { own })
     }
 
     /// Whether this is the only server, and has just started with a clock that is far from its last record.
