@@ -77,16 +77,21 @@ These are from one run of an unoptimised build (`opt-level = 1`) on a busy machi
 | Rolling up one host's late minute | Rewrites 262 MB | 39 ms, and one minute's file | |
 | Becoming the leader | | 67 ms | |
 
-Each server writes 10.4 MB a second, of which about half is the books.
+Each server writes 10.4 MB a second, of which about half is the books. The leader is not much cheaper than a server is today, since both decode every bundle and
+encode every cell. The gain is in the followers and in recovery.
+
+On `wip/history`, a server with an empty disk copied 60 s of 10,000 services, 250 MB, over TLS on loopback, and synced it. Three runs of the same kind of build took 0.74 to 0.95 s,
+which is 63 to 81 times real time (`cargo bench -p tailbound-historian`). Today a server catches up at 0.15 times. No optimised build has been timed.
 
 The synthetic hosts vouch for their seconds at once. Real ones send many vouches a second later, which relays do not merge.
 
 ## What remains
 
-In order. Steps 1 and 2 are begun on the branch `wip/history`.
+In order. Steps 1 and 2 are built and tested on the branch `wip/history`, in the crate `node/historian`. Merge that first. Steps 3 and 4 then implement its trait `Cluster`.
 
-1. **Files and copying:** a folder, a protocol between servers, and the loops of `tests/history/server.rs` on real sockets.
-2. **The import** of `history.redb`, by the first leader, before its first seal.
+1. **Files and copying:** a folder, a protocol between servers, and the leader's and followers' loops. They need a new `Opening` on the feed's port.
+2. **The import** of `history.redb`, by the first leader, before its first seal. It has been tried only on the archive's stored fixture. Seconds that the old history had
+   already charged to a silent host stay at a low coverage when that host delivers them. Nothing deletes the old file yet.
 3. **The log.** Put the `Manifest` in the replicated state, and add a command for `Change` under cluster version 3. Propose with `propose_in`, beside the lanes.
    Followers need a route by which the leader commits their fence. Add `core/history` to the sources of `codec/tests/released.rs`.
 4. **Lives.** The ledger must keep a released task's host, job and seconds until `Manifest::settled_until` has passed them, up to a bound. A life begins at the grant for an agent
@@ -97,7 +102,7 @@ In order. Steps 1 and 2 are begun on the branch `wip/history`.
 7. **Reads.** `/latency`, `report` and `/incidents` confirm the quorum and read the manifest. `status`, the budget loop and `/metrics` take `Manifest::totals`.
    The last 3 s have no coverage until they settle, so `status` must look that far back. Only the leader marks unreachable seconds, so a second with no leader has no mark.
 8. **The rolling upgrade.** Until version 3 is committed, an upgraded server confirms nothing, and asks an old peer for windows. Hosts keep their deltas meanwhile, for 85 minutes or more.
-   The server with the highest `Progress::admitted` should lead for the import. After it, the leader answers an old agent with one old receipt for each server, and ignores its resends to followers.
+   The server with the highest `Progress::admitted` must lead for the import, or what only the others have is left behind. After it, the leader answers an old agent with one old receipt for each server, and ignores its resends to followers.
 9. **A restore** has a manifest whose files are long gone. Save the manifest beside the files every minute, and have the restore adopt the folder's.
 10. **Full disks.** Give `next_chore` the least of `--history-size` and what a majority's disks can hold. A leader whose own disk is full must hand over, since upkeep reads its files.
 11. **Delete** `feed/src/hub` but for the tracker, hearing, breaches, names and cells; the hub's `refill`, `arrival`, `disk` and `peers`; and all of `archive` that writes. What reads it moves to `migration`.

@@ -14,5 +14,5 @@ sketches when the history is behind. The watch has no rosters: a window is compl
 
 Four calls took the history's lock on the runtime's own threads, where they could stop beacons too. They now run aside.
 
-**Cost.** The watch takes 3 to 4% of what the history does: see the [benchmark](agreed-history.md#cost). A job that has just shrunk is judged up to 2 s later.
+**Cost.** The watch takes about 4% of what the history does: see the [benchmark](agreed-history.md#cost). A job that has just shrunk is judged up to 2 s later.
 The queue holds up to 200,000 cells, about 100 MB. If the history stalls for so long that it fills, the reader waits, since a dropped bundle comes back as thousands of resends.
