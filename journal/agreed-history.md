@@ -57,7 +57,7 @@ Packets are lost, repeated and delayed. Raft is an ideal log, and the membership
 Every 2 s it checks that each committed file is on some disk. In a random query, each count must lie between what was confirmed and what was made, and
 coverage may not exceed the true share. Two minutes after the last fault, every server must give the same exact answer from its own disk.
 
-It passed on its first run, so we checked that it can fail. Six faults are planted in the simulated servers and hosts, and each has a test that it is caught, by seed 5 at the latest.
+It passed on its first run, and then for 1,000 seeds. So we checked that it can fail. Six faults are planted in the simulated servers and hosts, and each has a test that it is caught, by seed 5 at the latest.
 We also broke the core in 15 ways. The simulation caught 11, and the tests of one server two more. Two survived: a late minute that left its hour's rollup stale, and
 verdicts read from a rollup that lacked late seconds. No test had rolled an hour up before its late data came. One does now.
 
