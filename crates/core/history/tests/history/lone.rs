@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use tailbound_feed::{ALL_BATCH, Attempts, Bundle, Cell, Window, WindowQuery};
+use tailbound_feed::{ALL_BATCH, Attempts, Bundle, Cell, Window, WindowQuery, called};
 use tailbound_history::{
     Change, Chore, Draft, Life, Manifest, Outbox, Outcome, Sealer, Stale, Unreadable,
 };
@@ -255,6 +255,27 @@ fn an_account_has_a_stopped_service_by_its_name_and_none_of_another_job_with_its
 }
 
 #[test]
+fn a_second_is_unreachable_unless_it_had_requests_or_its_callers_were_answered() {
+    let mut lone = Lone::new(u64::MAX);
+    let mut router = Outbox::new(Incarnation(2), 1 << 20);
+    for (running, is_answered) in [(1, false), (0, true), (0, false), (0, false), (1, false)] {
+        lone.hosts.iter_mut().for_each(|host| host.running = running);
+        lone.sealer.handle_unreached(lone.second, [JOB].into_iter());
+        let mut calls = delta(&lone.hosts[0].name, lone.second);
+        let cell = Cell { series: requests(is_answered.into(), 3), ..Cell::default() };
+        calls.cells.insert((lone.second, called(JOB)), cell);
+        lone.run(1);
+        lone.sealer.handle_bundle(lone.now, router.push(lone.now, calls));
+    }
+    // Once from the seconds, and once from their rollup.
+    for _ in 0..2 {
+        lone.run(100);
+        let account = lone.manifest.account(EPOCH..EPOCH + 60, None, &lone.disk).unwrap();
+        assert_eq!(account.services[0].2.unreachable_seconds, 2);
+    }
+}
+
+#[test]
 fn a_small_limit_costs_detail_and_no_count_even_of_a_late_host() {
     let limit = 700 << 10;
     let mut lone = Lone::new(limit);
@@ -267,6 +288,18 @@ fn a_small_limit_costs_detail_and_no_count_even_of_a_late_host() {
     }
     assert!(lone.disk.room() <= limit, "{}", lone.disk.room());
     assert_eq!(lone.kinds(EPOCH + 3600..EPOCH + 3 * 3600, 3600), [(3600, 7200 * REQUESTS, 1.0)]);
+}
+
+#[test]
+fn a_long_outage_is_uncovered_and_takes_few_windows() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.run(60);
+    (lone.now, lone.second) = (lone.now + Duration::from_secs(DAY), lone.second + DAY);
+    lone.reopen();
+    lone.run(60);
+    let outage = lone.windows(EPOCH + 60..EPOCH + 60 + DAY, 1);
+    assert!(outage.len() <= 3600 && outage.iter().all(|it| it.coverage == 0.0), "{}", outage.len());
+    assert_eq!(outage.iter().map(|it| it.seconds).sum::<u64>(), DAY);
 }
 
 #[test]

@@ -76,7 +76,7 @@ pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
             .or_else(|| replica.hub.is_copying_history().then(|| format!("it {COPYING}"))),
         forks: forks.map(|path| path.display().to_string()).collect(),
         later_epoch: epochs::followed_instead(&replica),
-        hold: status.hold.map(|hold| hold.to_string()).or_else(|| replica.forming(&ledger)),
+        hold: status.hold.map(|hold| hold.to_string()).or_else(|| replica.hold(&ledger)),
         erased,
         history_unwritten: replica.hub.is_history_unwritten(),
     })
@@ -167,8 +167,7 @@ async fn remove_and_revoke(
         ApiError::unknown(format!("{node} is removed; finish with `tailbound revoke {node}`"))
     })?;
     keep_out(&replica, &node).await?;
-    revocations::until_stored(&replica, committed.index).await;
-    Ok(committed)
+    Ok(revocations::until_stored(&replica, committed.index).await)
 }
 
 /// While this server leads, revokes the servers whose removal was cut short before that.
