@@ -68,9 +68,9 @@ The matching in `requests/src/meter/failures.rs` stays. Without it a service und
 
 ## What another model found
 
-It tried the mechanism on real processes. These are open:
+It tried the mechanism on real processes. The first is fixed, and the others are open.
 
-- **A gateway that is off the network vouches for its seconds afterwards.** Its link was down for 7 s, and 203 of 591 requests failed. Meanwhile the promise was `at_risk` and `unknown`. Then the gateway delivered those seconds as idle and covered, and `report` said `kept` with no misses.
-  A lead: a proxy does not vouch for a second in which it had neither a relay nor a request (`feed/src/host/calls.rs`).
+- **A gateway that is off the network vouched for its seconds afterwards.** Its link was down for 7 s, and 203 of 591 requests failed. Meanwhile the promise was `at_risk` and `unknown`. Then the gateway delivered those seconds as idle and covered, and `report` said `kept` with no misses.
+  A gateway now does not vouch for a second in which it had neither a relay nor a request. So an idle gateway lowers the callers' coverage while its relays are down.
 - **A report flickers to `unknown` in a deploy.** `account` ends at `settled + 1`, before a starting or ending task has vouched for that second. One task-second, doubled, is over 1% of a minute. No lasting gap was seen in 17 jobs.
 - **A flood makes requests late unseen.** Under slow uploads, up to 19% of a second's requests were late while the promise was `kept`. The accept queue is suspected, and was not traced.

@@ -62,6 +62,13 @@ impl Calls {
         }
     }
 
+    /// For a proxy that may be off the network. If no request has come either, its clients may have failed unseen.
+    pub fn doubt_if_idle(&mut self, now: Mono, report: &RouterReport) {
+        if report.windows.is_empty() {
+            self.whole_from = now;
+        }
+    }
+
     pub fn has_jobs(&self) -> bool {
         !self.jobs.is_empty()
     }
@@ -182,6 +189,25 @@ mod tests {
         };
         assert_eq!([unread(&[target], None), unread(&[target], Some(false))], [1, 0]);
         assert_eq!(unread(&[], None), 0);
+    }
+
+    #[test]
+    fn a_proxy_that_may_be_off_the_network_vouches_only_for_seconds_with_requests() {
+        for (requests, vouched) in [(0, vec![]), (1, vec![11])] {
+            let calls = &mut Calls::default();
+            report(calls, 1, 10);
+            close(calls, 10);
+            let windows = vec![(at(11), JobId(1), Summary::default()); requests];
+            let report = RouterReport {
+                through: at(12),
+                jobs: vec![JobId(1)],
+                windows,
+                ..Default::default()
+            };
+            calls.doubt_if_idle(at(12), &report);
+            calls.handle_report(at(12), 1, report);
+            assert_eq!(close(calls, 11)[1], vouched);
+        }
     }
 
     #[test]

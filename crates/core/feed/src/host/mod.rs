@@ -301,7 +301,15 @@ impl HostFeed {
             calls.thin(SAMPLED_REPLICAS, second ^ u64::from(caller.0) << 32);
             self.call_report = Some((second, calls));
         }
+        // A router's callers are on its own host, but a gateway's come over the network.
+        if self.hello.host.is_gateway() && self.is_relay_silent(now) {
+            self.calls.doubt_if_idle(now, &report);
+        }
         self.calls.handle_report(now, worker, report);
+    }
+
+    fn is_relay_silent(&self, now: Mono) -> bool {
+        self.heard > Mono(0) && now.since(self.heard) > HOST_PATIENCE
     }
 
     /// Counts an attempt at a batch task that has ended. It goes up with the next sketches.
@@ -456,9 +464,8 @@ impl HostFeed {
         if let Some(time) = self.clock.learned() {
             self.outbox.correct_guesses(time);
             self.outbox.is_relay_large = self.relay.load.is_large();
-            let allowance = &mut self.allowance;
             // A relay may be too busy even to say so.
-            let is_silent = self.heard > Mono(0) && now.since(self.heard) > HOST_PATIENCE;
+            let (is_silent, allowance) = (self.is_relay_silent(now), &mut self.allowance);
             allowance.refill(now, if is_silent { Some(0.0) } else { self.relay.load.limit });
             self.outbox.poll(now, &mut self.replicas, allowance, &mut out);
             self.inherited
