@@ -12,6 +12,8 @@ use crate::history::Time;
 
 /// Every promise of the run is a p99.
 const ALLOWED_SHARE: f64 = 0.01;
+/// An unseen second may count for twice the usual rate, and a tenth more, since a report and its windows round apart.
+const PEAK: f64 = 2.2;
 
 pub fn check(facts: &Facts, finding: &mut Finding) {
     let (mut reports, mut breaches) = (facts.answers("/v1/report"), 0);
@@ -38,10 +40,15 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
         }
         let lost = promise["misses"]["most"].as_u64().unwrap_or(0).saturating_sub(missed);
         let unmeasured = windows.iter().map(|it| 1.0 - it["coverage"].as_f64().unwrap_or(1.0));
-        let unseen = (unreachable as f64 + unmeasured.sum::<f64>()) * requests as f64;
+        let unmeasured = unmeasured.sum::<f64>();
+        let unseen = (unreachable as f64 + unmeasured) * requests as f64;
+        let (measured, unread) = (windows.len() as f64 - unmeasured, sum("/unread"));
+        let gap = unreachable as f64 + period.end - period.start - measured;
+        let rate = requests as f64 / measured.min(busy as f64).max(1.0);
+        let ceiling = (PEAK * gap * rate).ceil() as u64 + unread;
         let is_whole = unreachable == 0 && promise["coverage"] == 1.0 && promise["unread"] == 0;
         if (lost as f64) < (unseen / busy.max(1) as f64).floor()
-            || lost > 0 && is_whole && promise["callers"].is_null()
+            || lost > if is_whole { 0 } else { ceiling }
         {
             finding
                 .fail(during.end, format!("{server} bounds the misses of {job} as in {promise}"));

@@ -91,6 +91,6 @@ fn a_report_has_no_verdict_only_if_seconds_without_requests_could_change_it() {
     };
     assert!(!is_caught(152, 1, 200, Some(true)) && is_caught(152, 1, 200, None));
     assert!(!is_caught(152, 2, 400, None) && is_caught(152, 2, 400, Some(true)));
-    assert!(is_caught(151, 2, 400, None));
+    assert!(is_caught(151, 2, 400, None) && is_caught(152, 1, 4000, None));
     assert!(is_caught(152, 2, 200, Some(true)) && is_caught(152, 0, 400, None));
 }
