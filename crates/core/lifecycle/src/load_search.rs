@@ -152,8 +152,8 @@ impl LoadSearch {
                 *usual = Some(usual.map_or(median, |usual| usual.min(median)));
             }
             // Once a lower rate has held, a miss may mean that the dependency is full.
-            Some(Sharing { usual: Some(_), .. }) if spoiled.is_none() => {
-                (spoiled, fullness) = (Some(TestEnd::Neighbours), 1.0);
+            Some(Sharing { usual: Some(_), .. }) => {
+                (spoiled, fullness) = (spoiled.or(Some(TestEnd::Neighbours)), fullness.max(1.0));
             }
             _ => {}
         }

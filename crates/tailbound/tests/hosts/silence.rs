@@ -6,8 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tailbound_client::api::{Endpoint, WatchQuery};
-use tailbound_client::api::{NewRevocation, NodeRole};
+use tailbound_client::api::{Endpoint, NewRevocation, NodeRole, WatchQuery};
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_workloads::{
     load::{Client, Plan, follow},
@@ -126,8 +125,13 @@ async fn without_relays_and_across_a_servers_restart_every_endpoint_stays() {
             cluster.restart("server-1").unwrap();
             // It would wait for that relay.
             let node = NewRevocation { role: NodeRole::Relay, name: "relay-1".into() };
-            eventually("the revocation", async || cluster.client().revoke_node(&node).await.ok())
-                .await;
+            eventually("the revocation", async || {
+                if let Ok(list) = cluster.client().endpoints("web", WatchQuery::default()).await {
+                    assert_eq!(list.endpoints, before);
+                }
+                cluster.client().revoke_node(&node).await.ok()
+            })
+            .await;
         }
         assert_eq!(listed(&cluster, "server-1").await, before);
         sleep(Duration::from_millis(100)).await;

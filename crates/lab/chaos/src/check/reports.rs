@@ -38,16 +38,21 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             let said = format!("{unreachable} s, and only {empty} s had no requests");
             finding.fail(during.end, format!("{server} reports {job} as unreachable for {said}"));
         }
-        let lost = promise["misses"]["most"].as_u64().unwrap_or(0).saturating_sub(missed);
+        let most = promise["misses"]["most"].as_u64().unwrap_or(0);
+        let lost = most.saturating_sub(missed);
         let unmeasured = windows.iter().map(|it| 1.0 - it["coverage"].as_f64().unwrap_or(1.0));
         let unmeasured = unmeasured.sum::<f64>();
         let unseen = (unreachable as f64 + unmeasured) * requests as f64;
-        let (measured, unread) = (windows.len() as f64 - unmeasured, sum("/unread"));
-        let gap = unreachable as f64 + period.end - period.start - measured;
+        // A report weighs each second by its tasks, so its coverage may be below that of its windows.
+        let length = period.end - period.start;
+        let reported = length * promise["coverage"].as_f64().unwrap_or(1.0);
+        let (measured, unread) = (reported.min(windows.len() as f64 - unmeasured), sum("/unread"));
+        let gap = unreachable as f64 + length - measured;
         let rate = requests as f64 / measured.min(busy as f64).max(1.0);
         let ceiling = (PEAK * gap * rate).ceil() as u64 + unread;
         let is_whole = unreachable == 0 && promise["coverage"] == 1.0 && promise["unread"] == 0;
-        if (lost as f64) < (unseen / busy.max(1) as f64).floor()
+        if most < missed
+            || (lost as f64) < (unseen / busy.max(1) as f64).floor()
             || lost > if is_whole { 0 } else { ceiling }
         {
             finding

@@ -57,6 +57,7 @@ fn a_report_must_add_up_and_list_each_breach() {
             let mut promise = json!({
                 "job": "service", "requests": 400, "targets": [{ "missed": 200 }],
                 "bad_windows": 2, "kept": false, "incidents": [{ "start": 14, "end": 16 }],
+                "misses": { "most": 200 },
             });
             promise[field] = value;
             let report = json!({ "from": 1, "to": 50, "promises": [promise] });
@@ -66,6 +67,7 @@ fn a_report_must_add_up_and_list_each_breach() {
     };
     assert!(!is_caught("kept", false.into()));
     assert!(is_caught("kept", true.into()));
+    assert!(is_caught("misses", json!({ "most": 199 })));
     assert!(is_caught("requests", 399.into()));
     assert!(is_caught("bad_windows", 1.into()));
     assert!(is_caught("targets", json!([{ "missed": 199 }])));
