@@ -174,6 +174,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [The cell benchmark](cell-benchmark.md)
 - [A cell on one machine](local-cell.md)
 - [A steady test run](steady-ci.md)
+- [A cell benchmark that can judge](fair-cell-benchmark.md)
 
 ## Past measurements
 

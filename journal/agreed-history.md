@@ -80,14 +80,14 @@ These are from one run of an unoptimised build (`opt-level = 1`) on a busy machi
 Each server writes 10.4 MB a second, of which about half is the books. The leader is not much cheaper than a server is today, since both decode every bundle and
 encode every cell. The gain is in the followers and in recovery.
 
-On `wip/history`, a server with an empty disk copied 60 s of 10,000 services, 250 MB, over TLS on loopback, and synced it. Three runs of the same kind of build took 0.74 to 0.95 s,
+At 9374cbb2, a server with an empty disk copied 60 s of 10,000 services, 250 MB, over TLS on loopback, and synced it. Three runs of the same kind of build took 0.74 to 0.95 s,
 which is 63 to 81 times real time (`cargo bench -p tailbound-historian`). Today a server catches up at 0.15 times. No optimised build has been timed.
 
 The synthetic hosts vouch for their seconds at once. Real ones send many vouches a second later, which relays do not merge.
 
 ## What remains
 
-In order. Steps 1 and 2 are built and tested on the branch `wip/history`, in the crate `node/historian`. Merge that first. Steps 3 and 4 then implement its trait `Cluster`.
+In order. Steps 1 and 2 are built and tested at commit 9374cbb2, in the crate `node/historian`. That commit is an ancestor of the main branch, but its files were left out, so bring them in first with `git diff 3938a333 9374cbb2 | git apply -3`. Steps 3 and 4 then implement its trait `Cluster`.
 
 1. **Files and copying:** a folder, a protocol between servers, and the leader's and followers' loops. They need a new `Opening` on the feed's port.
 2. **The import** of `history.redb`, by the first leader, before its first seal. It has been tried only on the archive's stored fixture. Seconds that the old history had

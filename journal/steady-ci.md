@@ -31,3 +31,16 @@ A tmpfs was not used for the disk, since the agent treats a tmpfs `/tmp` differe
 ## The first thin margins
 
 Two tests in `hosts/stalls.rs` wait 47 and 49 s of their 90 for a replica to leave a host whose agent is stuck. That time is made of the product's own timers: a stuck agent goes on reporting for 30 to 35 s, and its host is given up some seconds later.
+
+The longest fault runs use 536 and 664 s of their 900, nearly all of it in outages of fixed length. One waited 26 s of 60 for its bulky writes, which was not traced.
+
+## Failures traced since
+
+**An agent that did not stop** (also [LCI-3](bugs/LCI-3.md)). On four crowded CPUs, an agent logged its SIGTERM 42 s late, and had not exited after 60 s. Its measurements stayed fresh, and it went on starting tasks, so it was not stuck on a kernel lock, which was the earlier guess.
+Its loop shares one thread with signals and timers. While the next assignment or keeper's message is always ready, Tokio lets that loop run 128 rounds before anything else. The loop now yields in each round.
+With 60 tasks, a stream of new jobs and six busy loops on its CPU, the old agent stopped in 0.1, 0.1 and 1.9 s, and the new one in 0.1 s each time. So the cause fits, but the long delay was not reproduced, and the fix has no test.
+
+**A second with a coverage of 0.995.** A fault run's `history` check failed, since one request of 198 was unknown. In that second the witness took no sample for a second, and requests took up to 370 ms. Three other test runs had just started on the same machine.
+The product was right to doubt a request whose bounds lay on both sides of its target; which wait it doubted was not traced. The check is unchanged, so a stall of the whole machine can still fail it.
+
+**A power-cut test** read the history of a lone server whose relay was dead. Such a server now [waits for its witnesses](witnesses.md), so the test revokes the relay first. **Three tests of process controls** need bash, which the emulated machine lacked.

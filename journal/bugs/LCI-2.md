@@ -7,4 +7,4 @@
 **Trace.** Four independent clusters slowed together, and their eight CPUs were 93% busy in a repeat. The test's own process took over two of them, since 24 witnesses each list every process of the machine ten times a second.
 With three such runs side by side, 7fcc8b21 failed the same way. With one listing for each cluster, all three passed.
 
-**Open.** That change is among the unlanded ones.
+**Fixed.** One witness now scans for a whole cluster. The other two broken checks stay untraced.

@@ -7,3 +7,5 @@
 **Trace.** One agent took 12.3 s from its stop to its next start, and another 22 s. The others took 1 to 2 s. The test's source of spans ends when an export fails for good, and its exports time out after 10 s. It exited during the first gap, and was restarted.
 
 **Open.** Why the agents were slow is not traced. The kernel lock of [LST-19](LST-19.md) would fit, but the unlanded changes are not ruled out. The test passed on 7fcc8b21 and de72cd64.
+
+A later run showed a likely cause, which [is fixed](../steady-ci.md#failures-traced-since).
