@@ -53,6 +53,8 @@ struct Reading<'a, F> {
     holes: Vec<Reader<'a, F>>,
     /// The seconds whose holes are all known.
     known: Ranges,
+    /// An earlier silence is one window, however long it is.
+    listed_from: u64,
 }
 
 impl<F: Files> Reading<'_, F> {
@@ -82,14 +84,18 @@ impl<F: Files> Reading<'_, F> {
         let (mut cells, mut windows, mut reached) = (cells.into_iter().peekable(), Vec::new(), 0);
         loop {
             let hole = holes.next(reached.max(self.grid.range.start).max(own_from));
-            let hole = hole.filter(|second| *second < self.grid.range.end);
-            let Some(first) =
-                cells.peek().map(|((start, _), _)| *start).into_iter().chain(hole).min()
-            else {
+            let hole = hole.filter(|hole| hole.start < self.grid.range.end);
+            let cell = cells.peek().map(|((start, _), _)| *start);
+            let Some(first) = cell.into_iter().chain(hole.as_ref().map(|it| it.start)).min() else {
                 return Ok(windows);
             };
             let mut seconds = self.grid.window_of(first);
             seconds.start = seconds.start.max(reached);
+            if let Some(hole) = hole.filter(|hole| hole.start == first) {
+                let ends =
+                    [hole.end, self.listed_from, self.grid.range.end].into_iter().chain(cell);
+                seconds.end = seconds.end.max(self.grid.window_of(ends.min().unwrap_or(0)).start);
+            }
             let (mut sum, mut expected) = (Sum::default(), 0u64);
             while let Some(((start, tier), cell)) = cells.next_if(|it| it.0.0 < seconds.end) {
                 sum.add((tier == Tier::Second).then_some(start), &cell);
@@ -195,7 +201,13 @@ impl Manifest {
         let widest = Tier::Hour.start(grid.range.start)..grid.range.end.saturating_add(3600);
         let holes = self.holes.iter().filter(|(span, _)| overlap(span, &widest) > 0);
         let holes = Reader::open_all(files, holes.map(|(_, file)| *file))?;
-        Ok(Reading { grid, cells, holes, known: self.known() })
+        Ok(Reading {
+            grid,
+            cells,
+            holes,
+            known: self.known(),
+            listed_from: self.settled_until().saturating_sub(3600),
+        })
     }
 
     /// The fewest files that have every cell of the range once, at a length that fits its window if that is kept.

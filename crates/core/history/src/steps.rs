@@ -52,9 +52,9 @@ impl Holes {
         self.0[self.0.partition_point(|(run, _)| run.end <= second)..].iter()
     }
 
-    /// The first second, from this one on, in which a task is unreported.
-    pub fn next(&self, second: u64) -> Option<u64> {
-        self.after(second).next().map(|(run, _)| run.start.max(second))
+    /// The first seconds, from this one on, in which the same number of tasks is unreported.
+    pub fn next(&self, second: u64) -> Option<Range<u64>> {
+        self.after(second).next().map(|(run, _)| run.start.max(second)..run.end)
     }
 
     /// The unreported task-seconds.

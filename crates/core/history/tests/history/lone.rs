@@ -270,6 +270,18 @@ fn a_small_limit_costs_detail_and_no_count_even_of_a_late_host() {
 }
 
 #[test]
+fn a_long_outage_is_uncovered_and_takes_few_windows() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.run(60);
+    (lone.now, lone.second) = (lone.now + Duration::from_secs(DAY), lone.second + DAY);
+    lone.reopen();
+    lone.run(60);
+    let outage = lone.windows(EPOCH + 60..EPOCH + 60 + DAY, 1);
+    assert!(outage.len() <= 3600 && outage.iter().all(|it| it.coverage == 0.0), "{}", outage.len());
+    assert_eq!(outage.iter().map(|it| it.seconds).sum::<u64>(), DAY);
+}
+
+#[test]
 fn a_wrong_clock_erases_nothing_and_what_comes_after_it_is_whole() {
     for off in [12, 90, 5 * 3600, 1000 * DAY].into_iter().flat_map(|it| [it as i64, -(it as i64)]) {
         let mut lone = Lone::new(u64::MAX);
