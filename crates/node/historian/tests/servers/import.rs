@@ -3,16 +3,24 @@
 use std::{collections::BTreeMap, process::Command, time::Duration};
 
 use tailbound_archive::Archive;
-use tailbound_feed::{History, WindowQuery};
+use tailbound_feed::{Account, History, Window, WindowQuery};
 use tailbound_model::{Incarnation, JobId};
 use tokio::time::Instant;
 
 use crate::{
     EPOCH,
-    rig::{JOB, Rig, delta, eventually},
+    rig::{Rig, delta, eventually},
 };
 
 const DAY: u64 = 86_400;
+
+/// The two histories list silences differently, and only the old one asks its peers about `short` windows.
+fn busy(windows: Vec<Window>) -> Vec<Window> {
+    let busy = windows.into_iter().filter(|it| !it.sketch.is_empty());
+    let busy = Vec::from_iter(busy.map(|it| Window { short: false, ..it }));
+    assert!(!busy.is_empty());
+    busy
+}
 
 /// The fixture has seconds, minutes and hours of two jobs, for two minutes of each of four days.
 #[tokio::test(flavor = "multi_thread")]
@@ -44,17 +52,17 @@ async fn a_stored_history_keeps_every_window_and_no_delta_of_it_counts_again() {
     rig.until_confirmed().await;
     eventually("the import", async || !rig.world.manifest.borrow().awaits_import()).await;
     for (query, before) in queries.into_iter().zip(before) {
-        let has_requests = |it: &tailbound_feed::Window| !it.sketch.is_empty();
-        let mut after = rig.windows(2, query.clone()).await;
-        // The old history lists silent windows only for the last hour.
-        after.retain(|it| has_requests(it) || it.coverage > 0.0 || before.contains(it));
-        assert!(before.iter().any(has_requests));
-        assert_eq!(after, before, "{query:?}");
+        assert_eq!(busy(rig.windows(2, query.clone()).await), busy(before), "{query:?}");
     }
     let deadline = Instant::now() + Duration::from_secs(60);
     let read =
         rig.historian(1).read(deadline, move |it, files| it.account(settled.clone(), None, files));
-    assert_eq!(read.await.unwrap(), account);
-    assert_eq!(account.services[0].0, JOB);
+    let imported = read.await.unwrap();
+    assert_eq!((&imported.seconds, imported.attempts), (&account.seconds, account.attempts));
+    let services = |all: Account| {
+        Vec::from_iter(all.services.into_iter().map(|(job, name, it)| (job, name, busy(vec![it]))))
+    };
+    assert_eq!(account.services.len(), 2);
+    assert_eq!(services(imported), services(account));
     rig.assert_exact(1, later).await;
 }
