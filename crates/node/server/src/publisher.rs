@@ -12,6 +12,7 @@ pub async fn run(replica: Arc<Replica>) {
     let (mut applied, mut leader) = (replica.consensus.applied(), replica.consensus.leader());
     let (mut members, mut term, mut unpublished) = (Vec::new(), None, 0);
     let (mut access, mut published) = (Access::default(), Ledger::default());
+    let mut standing = replica.standing.subscribe();
     loop {
         let seats = replica.consensus.members();
         if seats != members {
@@ -23,11 +24,15 @@ pub async fn run(replica: Arc<Replica>) {
             replica.hub.set_members(feeds.collect());
             members = seats;
         }
-        if term != replica.leading_term() {
-            (term, unpublished) = (replica.leading_term(), 0);
+        if term != replica.ordering_term() {
+            (term, unpublished) = (replica.ordering_term(), 0);
             replica.hub.set_leading(term.is_some());
         }
-        let ledger = replica.applied();
+        let ledger = replica.show_witnesses_the_ledger();
+        let leads = term.is_some() || replica.leading_term().is_some();
+        let given = if leads { ledger.timeline() } else { &Default::default() };
+        let is_alone = members.iter().filter(|seat| seat.voter).count() == 1;
+        replica.hub.witnesses().give(ledger.version().epoch, given, is_alone);
         replica.identity.revoke(ledger.access().revoked_since(&access));
         access = ledger.access().clone();
         for host in ledger.assignments_changed_from(unpublished) {
@@ -47,6 +52,7 @@ pub async fn run(replica: Arc<Replica>) {
         let changed = tokio::select! {
             changed = applied.changed() => changed,
             changed = leader.changed() => changed,
+            changed = standing.changed() => changed,
         };
         if changed.is_err() {
             return;

@@ -150,9 +150,30 @@ impl<'a> Model<'a> {
 
     /// The measurement that proves the highest rate on `cores`.
     pub(crate) fn proof(self, cores: f32) -> Option<&'a Point> {
+        self.proofs(cores).next_back()
+    }
+
+    /// The highest rate that the whole service has served in time, counting no more than `serving` replicas.
+    pub(crate) fn served(self, cores: f32, serving: u32) -> Option<f32> {
+        self.proofs(cores).map(|point| point.served(serving)).reduce(f32::max)
+    }
+
+    /// How many times one replica's rate `count` of them can be relied on for. Replicas that share a limit
+    /// add nothing to each other until they have been seen to. They may share one if they `have_dependencies`.
+    pub(crate) fn together(self, count: u32, cores: f32, have_dependencies: bool) -> f32 {
+        let may_share = |proof: &&Point| {
+            // Earlier releases kept no total, but their traffic reached every replica.
+            let has_total = proof.origin != Origin::Traffic || proof.total > 0.0;
+            has_total && (have_dependencies || proof.mostly_waits())
+        };
+        let seen = self.proof(cores).filter(may_share).zip(self.served(cores, count));
+        seen.map_or(count as f32, |(proof, served)| served / proof.rate)
+    }
+
+    fn proofs(self, cores: f32) -> impl DoubleEndedIterator<Item = &'a Point> {
         let knee = self.knee().map_or(f32::INFINITY, |knee| knee.rate);
         let usable = self.usable(cores).high;
-        self.points().iter().filter(tells_tail).rfind(|point| {
+        self.points().iter().filter(tells_tail).filter(move |point| {
             let lasted = point.origin == Origin::LoadTest || point.seconds >= PROOF_SECONDS;
             point.held && lasted && point.rate < knee && point.cores <= usable
         })

@@ -1,6 +1,8 @@
 //! Listing volumes, and operators' orders about them.
 
-use axum::{Extension, Json, response::Response};
+use std::sync::Arc;
+
+use axum::{Extension, Json, extract::State, response::Response};
 use tailbound_api::{
     self as api, Committed, VolumeAbandonment, VolumeAcceptance, VolumeList, VolumeMove,
     VolumeQuery, VolumeRemoval, VolumeResumption, VolumeState,
@@ -11,7 +13,10 @@ use tailbound_planner::Request;
 use tailbound_wire::VolumeId;
 
 use super::write::Write;
-use crate::http::{ApiError, ApiResult, Cleared, Input, Name, Query, json_aside, paging};
+use crate::{
+    http::{ApiError, ApiResult, Cleared, Input, Name, Query, json_aside, paging},
+    replica::Replica,
+};
 
 /// The position of an entry, as `page` holds it.
 struct Position(VolumeId, HostId);
@@ -121,10 +126,22 @@ pub async fn relocate(
 }
 
 pub async fn resume(
+    State(replica): State<Arc<Replica>>,
     write: Write,
     Input(VolumeResumption { force }): Input<VolumeResumption>,
 ) -> ApiResult<Json<Committed>> {
     let force = force == Some(true);
+    let ledger = &write.cleared.ledger;
+    if let Some(missing) = ledger.missing_lists().filter(|_| ledger.withholds_orders()) {
+        let message = format!(
+            "no host can report its volumes yet, since {missing}. Bring the relays back, or run \
+             `tailbound token resume` first"
+        );
+        return Err(tailbound_ledger::Refusal::InUse(message).into());
+    }
+    for host in crate::revocations::forgotten_since_backup(&replica, ledger) {
+        replica.submit(Request::Forget { host }, None, None, None, write.cleared.deadline).await?;
+    }
     write.simply(Request::ResumeVolumes { force }, force).await
 }
 
