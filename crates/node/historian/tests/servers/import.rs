@@ -66,3 +66,48 @@ async fn a_stored_history_keeps_every_window_and_no_delta_of_it_counts_again() {
     assert_eq!(services(imported), services(account));
     rig.assert_exact(1, later).await;
 }
+
+/// Real servers of each release wrote these.
+#[tokio::test(flavor = "multi_thread")]
+async fn each_releases_history_keeps_its_counts_and_gains_no_coverage() {
+    let mut compared = 0;
+    for stored in [
+        "stopped-job",
+        "stored/format-2",
+        "stored/format-3",
+        "stored/format-4",
+        "stored/format-4-version-2",
+    ] {
+        let mut rig = Rig::new(1, 2 * EPOCH);
+        let path =
+            format!("{}/../../tailbound/tests/server/{stored}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let (mut tar, folder) = (Command::new("tar"), rig.servers[0].folder.path());
+        tar.args(["--strip-components=2", "-xzf", &path, "./data/history.redb"]);
+        assert!(tar.current_dir(folder).status().unwrap().success());
+        let archive = Archive::new(folder, u64::MAX);
+        let old = History::resume(Incarnation(1), 0, archive.load().unwrap());
+        let reading = old.read(old.settled(), 0..u64::MAX, None);
+        let queries = (1..20).map(|job| WindowQuery::requests(JobId(job), 0..u64::MAX, 1));
+        let before = Vec::from_iter(queries.map(|it| (reading.windows(&it, &archive.view()), it)));
+        drop(archive);
+
+        rig.start(0);
+        rig.elect(0).await;
+        eventually("the import", async || !rig.world.manifest.borrow().awaits_import()).await;
+        for (before, query) in
+            before.into_iter().filter(|(it, _)| it.iter().any(|it| !it.sketch.is_empty()))
+        {
+            let (before, after) = (busy(before), busy(rig.windows(0, query).await));
+            assert_eq!(before.len(), after.len(), "{stored}");
+            for (mut before, after) in before.into_iter().zip(after) {
+                if before.start > old.settled() {
+                    before.coverage = 0.0;
+                }
+                assert_eq!(after, before, "{stored}");
+                compared += 1;
+            }
+        }
+    }
+    println!("{compared} windows");
+    assert!(compared > 20, "{compared}");
+}
