@@ -14,9 +14,13 @@ const HELD_WINDOWS: u8 = 30;
 pub(super) const RECOVERED_WINDOWS: u8 = 4;
 /// Fewer runs of bad windows than this in one breach may be chance.
 const LEAST_FITS: u8 = 4;
+/// A surge halves in about 30 windows, since a higher one leaves a longer backlog.
+const SURGE_FADE: f32 = 0.977;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Breach {
+    /// The highest rate since it last had a run of good windows, fading.
+    pub(crate) surge: f32,
     /// The windows for which it has been in breach without recovering.
     pub(crate) lasted: u8,
     /// The windows for which it has been in breach or at risk, and the runs of bad ones that were a breach.
@@ -76,6 +80,8 @@ impl Breach {
         window.work.into_iter().for_each(|work| self.outcomes.add(work));
         self.windows.rotate_right(1);
         self.windows[0] = (window.requests, window.budget.bad_for > 0);
+        let is_over = window.totals.is_none_or(|it| it.clean_seconds >= RECOVERED_WINDOWS.into());
+        self.surge = self.rate_over(3).max(if is_over { 0.0 } else { SURGE_FADE * self.surge });
         let budget = window.budget;
         let is_ill = budget.state == BudgetState::Breached && budget.good_for < RECOVERED_WINDOWS;
         self.lasted = if is_ill { self.lasted.saturating_add(1) } else { 0 };

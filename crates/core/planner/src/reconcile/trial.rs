@@ -97,7 +97,7 @@ impl Roster<'_> {
             }
             _ => ledger.fails_its_watch(job, |task| ledger.cannot_stay_up(task)),
         };
-        fails.then(|| self.filled().find_map(|it| self.crash_loop(survey, it)))?
+        (fails && !survey.excuses_crashes(job)).then(|| self.filled().find_map(|it| self.crash_loop(survey, it)))?
     }
 
     /// The evidence that the program crashes or fails its checks, in most of the places that it had at
@@ -131,7 +131,7 @@ impl Roster<'_> {
             failing += u32::from(found.is_some() || self.has_begun_to_crash(survey, replica));
             first = first.or(found);
         }
-        first.filter(|_| 2 * failing > had && !survey.has_a_dependency_in_trouble(job))
+        first.filter(|_| 2 * failing > had && !survey.excuses_crashes(job))
     }
 }
 

@@ -22,7 +22,7 @@ const UNSEEN_MISSES: f64 = 0.25;
 /// A replica's first few requests may be slow because they are the first.
 pub(crate) const COLD_REQUESTS: u64 = 20;
 /// The fewest requests that prove anything.
-const LEAST_REQUESTS: f64 = 100.0;
+pub(crate) const LEAST_REQUESTS: u64 = 100;
 /// Requests from before a comparison count as at most this many times those needed for a proof.
 const PAST_WEIGHT: u64 = 10;
 
@@ -43,7 +43,7 @@ pub(crate) enum Case {
 
 /// With this many requests, a version that misses as often as `quantile` allows shows a miss 19 times in 20.
 pub(crate) fn requests_needed(quantile: Quantile) -> u64 {
-    (3.0 / (1.0 - quantile.share())).max(LEAST_REQUESTS).round() as u64
+    ((3.0 / (1.0 - quantile.share())).round() as u64).max(LEAST_REQUESTS)
 }
 
 /// How much likelier `bad` out of `all` is at its own share than at `share`.
@@ -130,7 +130,7 @@ pub(crate) fn judge(new: &Totals, old: &Totals, quantile: Quantile) -> Case {
 
 fn proof(new: &Totals, old: &Totals, quantile: Quantile) -> Case {
     // To do as badly as replicas that mostly fail shows nothing, nor does a share of a few requests.
-    let is_telling = old.missed_share() < 0.5 && old.requests as f64 >= LEAST_REQUESTS;
+    let is_telling = old.missed_share() < 0.5 && old.requests >= LEAST_REQUESTS;
     let excused = if is_telling { old.missed_share() } else { 0.0 };
     let too_many = doubled((1.0 - quantile.share()).max(excused));
     let good = new.requests.saturating_sub(new.missed);

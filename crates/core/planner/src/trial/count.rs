@@ -9,9 +9,11 @@ use tailbound_model::{Quantile, WINDOW};
 use tailbound_wire::Totals;
 
 use super::{
-    HEDGED_TAIL, MORE_BATCH_CORES,
-    compare::{Case, baseline, judge},
-    describe, quantile_of,
+    HEDGED_TAIL,
+    compare::{Case, LEAST_REQUESTS, baseline, judge, requests_needed},
+    describe,
+    excuse::{Reading, has_batch_work},
+    quantile_of,
 };
 use crate::{Survey, measured::Replica};
 
@@ -29,6 +31,8 @@ pub(crate) struct Evidence {
     pub(crate) watch: Watch,
     scores: Option<Scores>,
     quantile: Option<Quantile>,
+    /// What the program before is known to have done, where its own counts are lost.
+    presumed: Option<Totals>,
     /// Whether it has something that could not be read from the hosts later.
     is_fleeting: bool,
 }
@@ -65,9 +69,9 @@ impl Evidence {
         if let Some(it) = scores
             .filter(|_| replaces_a_program && old.iter().any(|it| runs_another_program(job, it)))
         {
-            let seen = baseline(it.past, it.beside, quantile);
-            evidence.watch.baseline = if seen.requests > 0 { seen } else { watch.baseline };
+            evidence.watch.baseline = next_baseline(job, it, old, quantile);
         }
+        evidence.presumed = presumed_baseline(job, &evidence.watch, quantile);
         evidence.conclude(survey, job, new, old.is_empty());
         evidence
     }
@@ -130,12 +134,13 @@ impl Evidence {
             it.measured.is_some()
                 && (self.watch.proof != Proof::Unproved || runs_another_program(job, it))
         });
-        let mut was_excused = false;
+        let mut is_urgent = false;
         for replica in new {
             let (mut score, more) = read(replica, false);
+            let reading = Reading { replica, more, own: score.own, is_logged: logged.is_some() };
             let is_excused = is_alone
                 && more.missed > 0
-                && (self.watch.is_excused || survey.has_another_cause(job, replica, &more));
+                && (self.watch.is_excused || survey.has_another_cause(job, &reading));
             // What it missed beside an old version that was failing too is forgotten with that version.
             if is_alone && self.watch.is_excused && score.beside != Totals::default() {
                 (score.own, score.beside) = Default::default();
@@ -144,10 +149,11 @@ impl Evidence {
             if replica.is_ready() {
                 score.beside = score.beside.then(beside);
             }
-            was_excused |= is_excused;
+            // An excuse passes, and bad seconds that pile up unlogged look like a gap in the view.
+            is_urgent |= is_excused || more.bad_seconds > 0;
             scores.replicas.insert(replica.task.id, Score { is_old: false, ..score });
         }
-        self.is_fleeting |= was_excused || !old.is_empty();
+        self.is_fleeting |= is_urgent || !old.is_empty();
         self.scores = Some(scores);
     }
 
@@ -163,7 +169,7 @@ impl Evidence {
         }
         let all = self.all();
         self.watch.has_served |= all.requests > all.missed;
-        if job.canary.is_none() && self.of_program() == Case::Proved {
+        if job.canary.is_none() && self.of_program() == Case::Proved && self.needs_no_excuse(new) {
             let is_read = |it: &&Replica| {
                 survey
                     .digest(it.host)
@@ -172,6 +178,16 @@ impl Evidence {
             self.watch.proof =
                 if new.iter().any(is_read) { Proof::Proved } else { Proof::Unjudged };
         }
+    }
+
+    /// Whether a proof holds without the excuses. They drop only readings with misses, so what is left of
+    /// a bad version's can look clean.
+    fn needs_no_excuse(&self, new: &[&Replica]) -> bool {
+        let Some(quantile) = self.quantile else { return false };
+        let all = new.iter().map(|it| it.totals()).fold(Totals::default(), Totals::beside);
+        all.missed <= self.all().missed
+            || all.clean >= requests_needed(quantile)
+            || judge(&all, &self.watch.baseline, quantile) == Case::Proved
     }
 
     fn new_scores(&self) -> impl Iterator<Item = &Score> {
@@ -188,7 +204,7 @@ impl Evidence {
         let Some(quantile) = self.quantile else { return Case::Open };
         let asked = self.new_scores().filter(|it| it.own.requests > 0);
         let is_common = crate::health::most(asked.map(|it| it.own.bad_seconds > 1));
-        let case = judge(&self.all(), &self.watch.baseline, quantile);
+        let case = judge(&self.all(), &self.presumed.unwrap_or(self.watch.baseline), quantile);
         if is_common { case } else { case.min(Case::Likely) }
     }
 
@@ -244,6 +260,36 @@ impl Evidence {
     }
 }
 
+/// What the job's program will be compared with, once the `old` replicas have gone. Its good run is that
+/// of the busiest of them, and its bad seconds include those of a cold start.
+fn next_baseline(job: &Job, scores: &Scores, old: &[&Replica], quantile: Quantile) -> Totals {
+    let (seen, kept) = (baseline(scores.past, scores.beside, quantile), job.current.watch().baseline);
+    let before = job.stable().map(Release::watch).unwrap_or_default();
+    // A few requests of a program that is itself on trial do not lower the bar.
+    let is_slight = before.proof == Proof::Unproved
+        && seen.requests < LEAST_REQUESTS.min(before.baseline.requests)
+        && scores.beside.bad_seconds == 0;
+    if is_slight {
+        return before.baseline;
+    }
+    let runs = old.iter().map(|it| it.totals()).chain([kept]);
+    let busiest = runs.max_by_key(|it| it.clean.checked_div(it.clean_seconds.into()));
+    let Totals { clean, clean_seconds, .. } = busiest.unwrap_or_default();
+    let bad_seconds = scores.past.bad_seconds;
+    if seen.requests > 0 { Totals { clean, clean_seconds, bad_seconds, ..seen } } else { kept }
+}
+
+/// An agent's totals go with it. A program that was proved has kept its promise, or matched its own baseline.
+fn presumed_baseline(job: &Job, watch: &Watch, quantile: Quantile) -> Option<Totals> {
+    let before = job.previous_template()?;
+    let is_lost = watch.baseline.requests < LEAST_REQUESTS && watch.baseline.missed == 0;
+    let is_comparable = before.spec.template.promise == job.spec().template.promise;
+    let Watch { proof, baseline, .. } = before.watch();
+    let requests = baseline.requests.max(requests_needed(quantile));
+    (is_lost && is_comparable && proof == Proof::Proved)
+        .then_some(if baseline.missed > 0 { baseline } else { Totals { requests, ..baseline } })
+}
+
 fn runs_another_program(job: &Job, replica: &Replica) -> bool {
     *job.template_of(replica.task) != job.spec().template
 }
@@ -261,38 +307,11 @@ fn with_lost_hedges(seen: Totals, lost: u64, quantile: Quantile) -> Totals {
     }
 }
 
-fn has_batch_work(survey: &Survey, replica: &Replica) -> bool {
-    survey.digest(replica.host).is_some_and(|it| it.best_effort_cpu.cores() >= MORE_BATCH_CORES)
-}
-
 impl Survey<'_> {
     /// The replica's crashes after a spell of work, and its age.
     pub(crate) fn lives_of(&self, Replica { task, host, .. }: &Replica) -> Lives {
         let crashes = self.digest(host).and_then(|it| it.supervised.crashes.get(&task.id));
         let crashes = crashes.copied().unwrap_or(0).into();
         Lives { crashes, seconds: self.since(task.assigned).as_secs().max(1) }
-    }
-
-    /// Whether a job that this one waits for is down, or misses its own promise.
-    pub(crate) fn has_a_dependency_in_trouble(&self, job: &Job) -> bool {
-        self.ledger.dependencies(job).into_iter().any(|it| {
-            let replicas = self.replicas(it);
-            let is_up = |it: &&Replica| it.is_ready() && self.fresh(it.host).is_some();
-            replicas.iter().filter(is_up).count() < it.current.replicas as usize
-                || replicas.iter().any(|it| it.is_suffering() || it.totals().failing_seconds > 0)
-        })
-    }
-
-    /// Whether something other than its program explains the misses among `more`. With no old replica
-    /// to share such a cause, they would count against the program.
-    fn has_another_cause(&self, job: &Job, replica: &Replica, more: &Totals) -> bool {
-        let promised = job.spec().template.promise.as_ref().map_or(f64::MAX, |it| it.rate as f64);
-        let rate = replica.measured.map_or(0.0, |(_, usage)| usage.breach.rate_over(3));
-        let is_crowded = has_batch_work(self, replica) && more.missed_share() < 0.5
-            || self.is_pressed(replica)
-            || f64::from(rate) * f64::from(job.current.replicas) > promised;
-        2 * more.failed < more.missed && is_crowded
-            || replica.host.sickness().is_some()
-            || self.has_a_dependency_in_trouble(job)
     }
 }

@@ -5,6 +5,7 @@
 
 pub(crate) mod compare;
 mod count;
+mod excuse;
 
 pub(crate) use count::Evidence;
 use tailbound_ledger::Job;

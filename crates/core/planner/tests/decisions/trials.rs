@@ -307,3 +307,161 @@ fn a_deploy_that_fails_does_not_shield_the_young_version_before_it() {
     world.run(45);
     assert_eq!(programs(&world), ["v1"; 2]);
 }
+
+/// So many requests a second, of which so many fail, and so many are late.
+fn answers(requests: u32, failed: u32, late: u32) -> Program {
+    Program { requests, failed, late, budget: CALM, ..IDLE }
+}
+
+/// `v2` runs through `phases`, each for so many seconds.
+fn go_through(world: &mut World, phases: &[(Program, u32)]) {
+    for (program, seconds) in phases {
+        world.programs.insert("v2", *program);
+        world.run(*seconds);
+    }
+}
+
+const DB: &str = "db db; class = 'reserved'";
+
+fn beside_a_database() -> World {
+    let mut world = after_a_lull("promise; depends_on = ['db']", &["v2"]);
+    world.accept(DB);
+    world.run(70);
+    world
+}
+
+#[test]
+fn a_surge_and_its_backlog_fail_no_version_but_misses_that_outlast_them_do() {
+    for surge in [answers(250, 0, 200), answers(250, 100, 0)] {
+        for (backlog, left) in [(15, "v2"), (90, "v1")] {
+            let mut world = after_a_lull("promise", &["v2"]);
+            go_through(&mut world, &[(surge, 12), (answers(30, 0, 30), backlog), (HEALTHY, 10)]);
+            assert_eq!(program(&world), left, "{}, {backlog}", surge.failed);
+        }
+    }
+}
+
+#[test]
+fn failures_above_the_promised_rate_count_if_the_old_version_served_that_rate() {
+    let mut world = after_a_lull("promise = 'p99 under 25 ms at 50 rps'", &["v2"]);
+    go_through(&mut world, &[(answers(100, 20, 0), 20)]);
+    assert_eq!(program(&world), "v1");
+}
+
+#[test]
+fn a_cold_start_after_a_lull_fails_no_version_but_lasting_slowness_does() {
+    for (slow, left) in [(8, "v2"), (30, "v1")] {
+        let mut world = after_a_lull("promise; replicas = 2", &["v2"]);
+        go_through(&mut world, &[(answers(2, 0, 2), slow), (answers(2, 0, 0), 30)]);
+        assert_eq!(program(&world), left);
+    }
+}
+
+#[test]
+fn a_stopped_dependency_fails_no_version_but_failures_after_its_return_do() {
+    for (later, left) in [(HEALTHY, "v2"), (FAILING, "v1")] {
+        let mut world = beside_a_database();
+        world.request(Request::Stop { job: "db".parse().unwrap() });
+        go_through(&mut world, &[(FAILING, 30)]);
+        world.accept(DB);
+        go_through(&mut world, &[(FAILING, 8), (later, 30)]);
+        assert_eq!(program(&world), left);
+    }
+}
+
+#[test]
+fn a_version_that_served_and_then_stalls_may_be_waiting_for_an_unmeasured_dependency() {
+    for (served, then, left) in [(3, 10, "v2"), (0, 10, "v1"), (3, 3, "v1")] {
+        let mut world = beside_a_database();
+        go_through(&mut world, &[(answers(10, 0, 0), served), (answers(10, then, 0), 30)]);
+        assert_eq!(program(&world), left, "{served}, {then}");
+    }
+}
+
+#[test]
+fn an_outage_that_no_leader_watched_fails_no_version_with_a_dependency() {
+    let mut world = beside_a_database();
+    world.programs.insert("v2", answers(10, 10, 0));
+    world.follow_and_take_over(20);
+    world.programs.insert("v2", IDLE);
+    change_leader(&mut world);
+    world.run(20);
+    assert_eq!(program(&world), "v2");
+}
+
+#[test]
+fn a_version_that_exits_without_its_dependency_has_time_to_come_back() {
+    let down = Program { starts: false, ..IDLE };
+    for (age, lag, left) in [(0, 30, "v2"), (90, 30, "v2"), (90, 90, "v1")] {
+        let mut world = serving(3, "promise; depends_on = ['db']");
+        world.accept(DB);
+        world.run(10);
+        all_do(&mut world, IDLE);
+        world.accept("web v2; promise; depends_on = ['db']");
+        world.run_until(45, |world| world.job("web").rollout == Rollout::Complete);
+        world.run(age);
+        world.programs.insert("db", down);
+        go_through(&mut world, &[(down, 20)]);
+        world.programs.insert("db", IDLE);
+        go_through(&mut world, &[(down, lag), (IDLE, 30)]);
+        assert_eq!(program(&world), left, "{age}, {lag}");
+    }
+}
+
+#[test]
+fn excused_misses_prove_nothing() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut world = beside_a_database();
+    world.programs.insert("db", Program { starts: false, ..IDLE });
+    for _ in 0..200 {
+        go_through(&mut world, &[(second(&mut random, 20.0, 0.08, true), 1)]);
+    }
+    assert_eq!((program(&world), proof(&world)), ("v2", Proof::Unproved));
+}
+
+#[test]
+fn a_dependencys_replica_excuses_nothing_if_the_old_version_did_without_it() {
+    for (is_old, left) in [(true, "v1"), (false, "v2")] {
+        let mut world = World::new(3, 4.0);
+        world.programs.extend([("v1", HEALTHY), ("db", TOLD)]);
+        world.accept(&format!("{DB}; replicas = 2"));
+        world.run(1);
+        let db = world.tasks("db");
+        tell(&mut world, &db[0], true, 0);
+        tell(&mut world, &db[1], !is_old, 0);
+        world.accept("web v1; promise; depends_on = ['db']");
+        world.run(20);
+        all_do(&mut world, IDLE);
+        tell(&mut world, &db[1], false, 0);
+        world.accept("web v2; promise; depends_on = ['db']");
+        world.run_until(45, |world| world.job("web").rollout == Rollout::Complete);
+        go_through(&mut world, &[(FAILING, 20)]);
+        assert_eq!(program(&world), left);
+    }
+}
+
+#[test]
+fn a_proved_version_sets_the_bar_though_its_agent_has_restarted() {
+    for (failed, left) in [(2, "v1"), (0, "v2")] {
+        let mut world = serving(1, "promise");
+        all_do(&mut world, IDLE);
+        let task = world.tasks("web").remove(0);
+        world.adopt(1, 4.0, 2, &[task.id]);
+        world.run(5);
+        world.accept("web v2; promise");
+        world.run_until(45, |world| world.job("web").rollout == Rollout::Complete);
+        assert_eq!(world.job("web").current.watch().baseline.requests, 0);
+        go_through(&mut world, &[(answers(20, failed, 0), 60)]);
+        assert_eq!(program(&world), left);
+    }
+}
+
+#[test]
+fn a_few_requests_of_an_unproved_version_do_not_lower_the_bar() {
+    let mut world = after_a_lull("promise", &["v2"]);
+    go_through(&mut world, &[(answers(2, 1, 0), 2), (IDLE, 5)]);
+    world.accept("web v3; promise");
+    world.run_until(45, |world| world.job("web").rollout == Rollout::Complete);
+    world.programs.insert("v3", answers(10, 5, 0));
+    world.run_until(20, |world| program(world) != "v3");
+}
