@@ -33,6 +33,29 @@ Canaries had a proper test of their own. After a rollout only crashes were watch
 - The totals were logged every 10 s, with the excuses of that moment. When a dependency recovered, the last 10 s of its outage counted against the version. An excused second is now logged at once.
 - A replica of the same program served as the control in a move during a trial, so an overload failed the version.
 
+## What a tester found
+
+A model tested the first build on real processes, and found twelve faults. Seeded tests in `tests/decisions/trials.rs` now cover those that were fixed. The excuses are in `planner/src/trial/excuse.rs`.
+
+| Find | Cause | Change |
+|---|---|---|
+| A good version was rolled back by a surge's backlog (46 of 62 late), or for shedding load (256 of 572 failed) | An excuse held only in the second of its cause, and never for failures | The surge's rate is remembered, and fades. Failures are excused well above the old replicas' rate |
+| By a stopped dependency | Only running jobs were looked at | An absent one is in trouble |
+| By its exits during a dependency's outage, 2 s after that ended | The excuse only postponed the verdict, and the first minute had none | It covers the first minute, and outlasts the longest backoff |
+| By an outage while the servers were down | The totals were read afterwards, with the excuses of that moment | Each bad second is logged, and a reading with several is dropped if the job has a dependency |
+| By a hanging database | The planner has no figures for a reserved job | A total stall after good service is excused, if such a job is a dependency |
+| By a cold start that the old version had too (22 of 22 late) | The allowance was for all replicas together, and `warmup` ran out in the lull | Each replica's first requests may be late |
+| A version that failed 8% was proved | An excuse dropped only the readings with a miss | A proof must also hold on the hosts' whole totals |
+| One that failed everything stayed | One replica of a dependency had always been down | A replica that the old version did without is no excuse |
+| One that failed 30% stayed | An agent's restart had emptied the baseline | A proved predecessor is taken to have kept its promise |
+| One that failed 50% stayed | Four requests of an unproved predecessor replaced the baseline | Fewer than 100 do not. The rollback still goes one step only |
+| One that was late on 60% stayed, above the promised rate | Lateness is excused there | None |
+| After a `scale`, `history` marks that version as failed, and not the program's first | | None |
+
+Dropping every reading under an excuse, clean or not, was the other cure for the false proof. Batch work on the host is an excuse, so most versions would never have been proved.
+
+Each wider excuse lets some bad version stay, as it did in 0.5.0. That was preferred to a rollback in the middle of an outage.
+
 ## What cannot be fixed
 
 - A version that gets no requests cannot be judged: a good and a bad one give the same observations.
@@ -42,7 +65,7 @@ Canaries had a proper test of their own. After a rollout only crashes were watch
 
 ## Cost
 
-- One log entry a second for a service whose replicas are being replaced, with a few dozen bytes for each replica. During a trial, one in 10 s while requests come.
+- One log entry a second for a service whose replicas are being replaced, with a few dozen bytes for each replica. During a trial, one in 10 s while requests come, and one for each bad second.
 - A canary is convicted after five bad seconds in place of three.
 - The previous program's secrets cannot be deleted during a trial.
 - While the cluster is at version 2, nothing is logged, and only the first minute after a rollout is watched.

@@ -97,7 +97,8 @@ impl Roster<'_> {
             }
             _ => ledger.fails_its_watch(job, |task| ledger.cannot_stay_up(task)),
         };
-        (fails && !survey.excuses_crashes(job)).then(|| self.filled().find_map(|it| self.crash_loop(survey, it)))?
+        (fails && !survey.excuses_crashes(job))
+            .then(|| self.filled().find_map(|it| self.crash_loop(survey, it)))?
     }
 
     /// The evidence that the program crashes or fails its checks, in most of the places that it had at

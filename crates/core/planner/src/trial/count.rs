@@ -263,7 +263,8 @@ impl Evidence {
 /// What the job's program will be compared with, once the `old` replicas have gone. Its good run is that
 /// of the busiest of them, and its bad seconds include those of a cold start.
 fn next_baseline(job: &Job, scores: &Scores, old: &[&Replica], quantile: Quantile) -> Totals {
-    let (seen, kept) = (baseline(scores.past, scores.beside, quantile), job.current.watch().baseline);
+    let (seen, kept) =
+        (baseline(scores.past, scores.beside, quantile), job.current.watch().baseline);
     let before = job.stable().map(Release::watch).unwrap_or_default();
     // A few requests of a program that is itself on trial do not lower the bar.
     let is_slight = before.proof == Proof::Unproved
@@ -286,8 +287,11 @@ fn presumed_baseline(job: &Job, watch: &Watch, quantile: Quantile) -> Option<Tot
     let is_comparable = before.spec.template.promise == job.spec().template.promise;
     let Watch { proof, baseline, .. } = before.watch();
     let requests = baseline.requests.max(requests_needed(quantile));
-    (is_lost && is_comparable && proof == Proof::Proved)
-        .then_some(if baseline.missed > 0 { baseline } else { Totals { requests, ..baseline } })
+    (is_lost && is_comparable && proof == Proof::Proved).then_some(if baseline.missed > 0 {
+        baseline
+    } else {
+        Totals { requests, ..baseline }
+    })
 }
 
 fn runs_another_program(job: &Job, replica: &Replica) -> bool {

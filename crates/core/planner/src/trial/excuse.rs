@@ -51,7 +51,8 @@ impl Reading<'_> {
     /// well above what the `old` replicas served, and if it has ever served.
     fn is_overloaded(&self, promised: f64, old: &Totals) -> bool {
         let rate = self.replica.measured.map_or(0.0, |(_, usage)| usage.breach.surge).into();
-        let (served, all) = (old.clean as f64 / f64::from(old.clean_seconds.max(1)), self.replica.totals());
+        let (served, all) =
+            (old.clean as f64 / f64::from(old.clean_seconds.max(1)), self.replica.totals());
         let may_shed = all.requests > all.missed && SURGE * served < rate;
         promised < rate && (self.is_mostly_late() || may_shed)
     }
