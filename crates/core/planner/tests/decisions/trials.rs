@@ -411,10 +411,15 @@ fn a_version_that_exits_without_its_dependency_has_time_to_come_back() {
 #[test]
 fn excused_misses_prove_nothing() {
     let mut random = SmallRng::seed_from_u64(1);
-    let mut world = beside_a_database();
+    let mut world = after_a_lull("promise; replicas = 2; depends_on = ['db']", &["v2"]);
     world.programs.insert("db", Program { starts: false, ..IDLE });
+    world.accept(DB);
+    world.run(5);
     for _ in 0..200 {
-        go_through(&mut world, &[(second(&mut random, 20.0, 0.08, true), 1)]);
+        for host in ["h1", "h2", "h3"] {
+            world.on_host.insert(host.into(), second(&mut random, 10.0, 0.08, true));
+        }
+        world.run(1);
     }
     assert_eq!((program(&world), proof(&world)), ("v2", Proof::Unproved));
 }
