@@ -142,3 +142,14 @@ so all hosts of an overloaded relay might dial at once. We had no time to try th
 ## Four runs on 7fcc8b21
 
 Seeds 107912, 737417, 667740 and 481516 all failed. [Their causes](unlanded-fixes.md) are partly inferred.
+
+## During 0.6.0, seed 20270110
+
+One run on eight CPUs, beside other tests, with 117 faults. It had the new seals, witnesses, trials and bounds, before the trials' last fixes. Acknowledged writes, linearizability, budgets, volumes, the throttle, and the restore and upgrade drills held. **Four checks broke, and none is traced yet.**
+
+| Check | What it saw | A lead |
+|---|---|---|
+| Missing endpoints | Two of three were listed, with no silent host, in 34 lists from 72 s, during `stalled_commit`, `data_lost` and `worker_lost` | None |
+| No stop soon after an outage | Two replicas were stopped 4.9 s after outages of 6.8 and 8.1 s | None |
+| Coverage returns to 1 | Two seconds of one job stayed below 1 | Seconds that a clock's step repeats [now do](repeated-seconds.md), and the check does not know that |
+| Quotas | One job was refused with room in its quota, during `slow_disks` | [LCI-2](bugs/LCI-2.md) saw the same |

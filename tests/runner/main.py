@@ -71,7 +71,7 @@ def report(outcomes: list[Outcome], planned: int, seconds: float) -> None:
         print(f"\n======== {outcome.job.name}, on CPUs {outcome.cpus}: {outcome.failure}\n{outcome.log.read_text(errors='replace')}")
     if margins := [margin for outcome in outcomes for margin in thin_margins(outcome)]:
         print("\nThese waits used over a third of their limits:")
-        for waited, limit, what in sorted(margins, key=lambda margin: margin[1] / margin[0]):
+        for waited, limit, what in sorted(margins, key=lambda margin: -margin[0] / max(margin[1], 1)):
             print(f"{waited:6.1f} of {limit:3.0f} s  {what}")
     print(f"\n{'lane':10} {'jobs':>5} {'CPU s held':>11} {'longest s':>10}")
     for lane in LANES:

@@ -49,7 +49,8 @@ impl<'a> Patience<'a> {
 
 impl Drop for Patience<'_> {
     fn drop(&mut self) {
-        if let Some(warning) = self.warning(self.began.elapsed()) {
+        // A wait that has run out is told as a failure.
+        if let Some(warning) = self.warning(self.began.elapsed()).filter(|_| !self.is_spent()) {
             eprintln!("{warning}");
         }
     }
