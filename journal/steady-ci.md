@@ -44,3 +44,5 @@ With 60 tasks, a stream of new jobs and six busy loops on its CPU, the old agent
 The product was right to doubt a request whose bounds lay on both sides of its target; which wait it doubted was not traced. The check is unchanged, so a stall of the whole machine can still fail it.
 
 **A power-cut test** read the history of a lone server whose relay was dead. Such a server now [waits for its witnesses](witnesses.md), so the test revokes the relay first. **Three tests of process controls** need bash, which the emulated machine lacked.
+
+**A dashboard that no browser opens.** A browser test failed with `ERR_UNSAFE_PORT`, since `dev` had drawn port 10080 for a server. Browsers refuse about eighty ports, of which only that one lay in `dev`'s range. A user would have met it once in 6,000 servers. The range now starts above it.

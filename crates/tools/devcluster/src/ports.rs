@@ -13,8 +13,10 @@ use std::{
 
 use anyhow::{Context, Result};
 
+/// The highest of the Fetch standard's "bad ports". Browsers would not open a dashboard there.
+const LAST_BAD_PORT: u16 = 10_080;
 /// The ephemeral range starts at 32,768 on most kernels, and at 16,384 on some.
-const RANGE: Range<u16> = 10_000..16_000;
+const RANGE: Range<u16> = LAST_BAD_PORT + 1..16_000;
 const TRIES: usize = 1_000;
 
 /// The ports of one cluster. The servers' addresses are in the log, so they must never change.
