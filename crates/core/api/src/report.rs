@@ -114,6 +114,9 @@ bodies! {
         pub requests: u64,
         /// The failed ones.
         pub failed: u64,
+        /// Further requests, above the promised rate, that proxies refused. They are not misses.
+        #[serde(default)]
+        pub refused: u64,
         /// The misses that `targets` leaves out, since one calling host had them and the others did not.
         /// They count toward the most of the promise's `misses`.
         pub disputed: u64,

@@ -69,6 +69,7 @@ pub(crate) const JOB: &[Field] = &[
     field("calls", Kind::List, "The jobs that it calls through its host's router: \"ledger\" sets ADDRESS_LEDGER."),
     field("protocol", Kind::Choice(&["http", "grpc", "tcp"]), "What its replicas speak. Default that of the ready check, else tcp."),
     field("idempotent", Kind::List, "The requests that a router may send it twice, such as \"GET /*\". Default none."),
+    field("shed", Kind::Flag, "Whether proxies refuse traffic above the promised rate that would make the service late. Default true.").known_as(&["load_shedding", "shedding"]),
     field("expose", Kind::Tables(EXPOSE), "A route on the gateways, or a list of routes.").known_as(&["ingress", "route", "routes"]),
     field("load_test", Kind::Table(LOAD_TEST), "A request that may be sent at any rate, to prove a new version."),
     field("canary", Kind::Table(CANARY), "Runs a new program on a few replicas first, and rolls it back if it does worse.").known_as(&["canaries"]),

@@ -62,6 +62,7 @@ pub fn to_json(spec: &JobSpec) -> Value {
         "warmup": time(template.warmup),
         "stop_timeout": time(template.stop_timeout),
     });
+    job["shed"] = json!(spec.never_sheds.then_some(false));
     job["after"] = json!(spec.after);
     job["files"] = template.files.iter().map(|(path, it)| (path, files::to_json(it))).collect();
     job["fetch"] = template.fetch.iter().map(fetch::to_json).collect();

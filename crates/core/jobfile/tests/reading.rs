@@ -26,6 +26,7 @@ live = { tcp = true, port = "admin", interval = "1.5s" }
 volumes = ["wal", "data"]
 max_processes = 500
 allow_unverified = true
+shed = false
 measure = " Spans"
 depends_on = ["orders-db", "cache"]
 calls = ["search/index", "ledger", "default/mail"]
@@ -67,6 +68,7 @@ fn every_field_is_read() {
     assert_eq!(spec.depends_on, ["cache".parse().unwrap(), "orders-db".parse().unwrap()]);
     let addresses = template.calling.calls.iter().map(tailbound_jobfile::address_variable);
     assert!(addresses.eq(["ADDRESS_DEFAULT_MAIL", "ADDRESS_LEDGER", "ADDRESS_SEARCH_INDEX"]));
+    assert!(spec.never_sheds);
     assert_eq!(template.calling.idempotent, ["GET /*", "shop.Cart/Get"]);
     assert_eq!(template.calling.protocol, Some(tailbound_model::Protocol::Http));
     assert_eq!(spec.load_test.as_ref().unwrap().http, "/item/1");

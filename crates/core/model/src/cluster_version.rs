@@ -38,6 +38,7 @@ pub const ADDED: &[Added] = &[
     (3, "Ledger", "timeline"),
     (3, "Point", "total"),
     (3, "Job", "shared_limit"),
+    (3, "JobSpec", "never_sheds"),
     (3, "Check", "external"),
     (3, "Users", "counted"),
     (3, "Record", "user"),

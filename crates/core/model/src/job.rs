@@ -65,6 +65,9 @@ pub struct JobSpec {
     /// The batch jobs of its team that must succeed before a run of this one starts, in order of name.
     #[serde(default)]
     pub after: Box<[crate::Name]>,
+    /// Whether proxies pass on all of a surge, though the service is then late.
+    #[serde(default)]
+    pub never_sheds: bool,
 }
 
 impl JobSpec {
@@ -87,6 +90,7 @@ impl JobSpec {
             max_running: None,
             after: Box::default(),
             canary: None,
+            never_sheds: false,
         }
     }
 

@@ -55,6 +55,7 @@ impl Survey<'_> {
             watched,
             canaries,
             on_trial,
+            sheds: promise.is_some() && !job.spec().never_sheds,
         }
     }
 }

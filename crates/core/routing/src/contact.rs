@@ -80,6 +80,10 @@ impl Contact {
         self.counts.overtaken += 1;
     }
 
+    pub fn count_refused(&mut self) {
+        self.counts.refused += 1;
+    }
+
     /// Whether it has begun to fail since the last report.
     pub fn is_urgent(&self) -> bool {
         self.strikes.is_certain && self.has_missed && !self.was_reported_failing
@@ -96,6 +100,8 @@ impl Contact {
             _ if self.strikes.is_certain && has_missed => Reach::Failing,
             true if self.counts.late.iter().zip(targets).any(is_late) => Reach::Late,
             true => Reach::Reached,
+            // A quiet caller may have all of a second's requests refused, while others are answered.
+            false if self.counts.refused > 0 && !self.strikes.is_certain => Reach::Reached,
             false => return None,
         };
         self.was_reported_failing = reach == Reach::Failing;

@@ -30,6 +30,9 @@ pub struct RouterReport {
     pub calls: CallReport,
     /// What its process has used so far.
     pub cpu_time: Duration,
+    /// The requests that it refused as a surge, dated as its `windows` are.
+    #[serde(default)]
+    pub refused: Vec<(Mono, JobId, u64)>,
 }
 
 /// What a request counts for.
@@ -90,6 +93,8 @@ pub struct Meter {
     window: Recorder,
     window_end: Mono,
     closed: Vec<(Mono, JobId, Summary)>,
+    /// In the open window, and in those that are closed.
+    refused: (u64, Vec<(Mono, JobId, u64)>),
     /// The start of the second in which it last gave a whole report.
     reported: Mono,
     service: Contact,
@@ -218,6 +223,13 @@ impl Meter {
         self.handle_request(now, wait.unanswered(), true);
     }
 
+    /// A request above the promised rate was refused. It is demand, and tells against nobody.
+    pub fn handle_surplus(&mut self, now: Mono) {
+        self.advance(now);
+        self.refused.0 += 1;
+        self.service.count_refused();
+    }
+
     /// The caller has left. As at a replica's host, the request has missed the targets that had passed,
     /// has failed if all had, and counts for nothing if none had.
     pub fn handle_abandoned(&mut self, now: Mono, wait: Wait) {
@@ -241,6 +253,7 @@ impl Meter {
             (self.reported, self.window_end) = (report.through, report.through + WINDOW);
         }
         report.windows.append(&mut self.closed);
+        report.refused.append(&mut self.refused.1);
         let Some(job) = self.job else { return };
         report.jobs.push(job);
         if self.is_shaped {
@@ -266,9 +279,13 @@ impl Meter {
 
     /// Has the next report carry the requests of the present second too.
     pub fn close_window(&mut self) {
+        let middle = self.window_end - WINDOW / 2;
         if self.window.count() > 0 {
-            let (middle, requests) = (self.window_end - WINDOW / 2, self.window.take());
+            let requests = self.window.take();
             self.closed.extend(self.job.map(|job| (middle, job, requests)));
+        }
+        if let count @ 1.. = std::mem::take(&mut self.refused.0) {
+            self.refused.1.extend(self.job.map(|job| (middle, job, count)));
         }
     }
 

@@ -33,6 +33,8 @@ pub struct Series {
     unread: u64,
     /// `None` while they are the requests.
     spans: Option<Box<Summary>>,
+    #[serde(default)]
+    refused: u64,
 }
 
 impl Series {
@@ -66,6 +68,11 @@ impl Series {
         self.unread = self.unread.saturating_add(count);
     }
 
+    /// Adds requests that a proxy refused as a surge. They are in no other count.
+    pub fn add_refused(&mut self, count: u64) {
+        self.refused = self.refused.saturating_add(count);
+    }
+
     /// Adds to the spans alone, since their requests are counted otherwise.
     pub fn add_spans(&mut self, spans: &Summary) {
         if !spans.is_empty() {
@@ -81,6 +88,7 @@ impl Series {
         self.requests.merge(&other.requests);
         self.at_port = self.at_port.saturating_add(other.at_port);
         self.add_unread(other.unread);
+        self.add_refused(other.refused);
     }
 
     /// Gives the spans a summary of their own.
@@ -103,6 +111,11 @@ impl Series {
         self.unread
     }
 
+    /// How many further requests proxies refused as a surge.
+    pub fn refused(&self) -> u64 {
+        self.refused
+    }
+
     /// Each counted span once.
     pub fn spans(&self) -> &Summary {
         self.spans.as_deref().unwrap_or(&self.requests)
@@ -110,7 +123,7 @@ impl Series {
 
     /// Whether there were neither requests nor spans.
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty() && self.spans().is_empty() && self.unread == 0
+        self.requests.is_empty() && self.spans().is_empty() && (self.unread, self.refused) == (0, 0)
     }
 }
 
@@ -121,6 +134,7 @@ pub struct SeriesSum {
     at_port: u64,
     unread: u64,
     spans: Option<Recorder>,
+    refused: u64,
 }
 
 impl SeriesSum {
@@ -132,6 +146,7 @@ impl SeriesSum {
         self.requests.merge(&series.requests);
         self.at_port = self.at_port.saturating_add(series.at_port);
         self.unread = self.unread.saturating_add(series.unread);
+        self.refused = self.refused.saturating_add(series.refused);
     }
 
     /// Packs the sum.
@@ -142,6 +157,7 @@ impl SeriesSum {
             at_port: self.at_port,
             unread: self.unread,
             spans,
+            refused: self.refused,
         }
     }
 }

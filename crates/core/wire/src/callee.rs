@@ -36,6 +36,9 @@ pub struct Callee {
     /// The endpoints of a new version that have yet to prove themselves. A hedge cuts no attempt at them short.
     #[serde(default)]
     pub on_trial: Vec<TaskId>,
+    /// Whether proxies may refuse traffic above `rate`. Servers of 0.5.0 never say so.
+    #[serde(default)]
+    pub sheds: bool,
 }
 
 impl Default for Callee {
@@ -56,6 +59,7 @@ impl Default for Callee {
             watched,
             canaries: Vec::new(),
             on_trial: Vec::new(),
+            sheds: false,
         }
     }
 }

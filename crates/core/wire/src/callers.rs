@@ -46,6 +46,9 @@ pub struct CallCounts {
     /// Attempts that a hedge cut short before any target had passed. They are in no other count.
     #[serde(default)]
     pub overtaken: u64,
+    /// Requests above the promised rate that a proxy refused. They are in no other count.
+    #[serde(default)]
+    pub refused: u64,
 }
 
 impl CallCounts {
@@ -54,6 +57,7 @@ impl CallCounts {
         self.requests = self.requests.saturating_add(other.requests);
         self.failed = self.failed.saturating_add(other.failed);
         self.overtaken = self.overtaken.saturating_add(other.overtaken);
+        self.refused = self.refused.saturating_add(other.refused);
         self.late.resize(self.late.len().max(other.late.len()), 0);
         for (ours, theirs) in self.late.iter_mut().zip(&other.late) {
             *ours = ours.saturating_add(*theirs);

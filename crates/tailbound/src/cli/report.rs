@@ -209,6 +209,12 @@ fn print_callers(promises: &[PromiseReport]) {
         Table::new(HEADINGS, rows).print();
     }
     for (job, callers) in called {
+        if callers.refused > 0 {
+            say(format!(
+                "Proxies refused {} to {job} above its promised rate, to keep the rest on time.",
+                counted(callers.refused, "further request")
+            ));
+        }
         if callers.diluted {
             say(format!(
                 "The callers of {job} had too many misses for the requests that its hosts counted. If \
@@ -288,6 +294,7 @@ fn calls_that_failed_outside_the_promise_are_not_shown_as_good() {
             requests: 100,
             failed,
             disputed,
+            refused: 0,
             diluted: false,
             coverage: 1.0,
             targets,

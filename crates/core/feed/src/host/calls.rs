@@ -35,7 +35,8 @@ pub(super) struct Calls {
     cores: (f64, Mono),
     /// When a worker last came or went, and so when requests may last have gone uncounted.
     whole_from: Mono,
-    windows: VecDeque<(Mono, JobId, Summary)>,
+    /// Each with the requests that were refused.
+    windows: VecDeque<(Mono, JobId, Summary, u64)>,
     /// The seconds that are closed, with the jobs that they listed.
     unvouched: VecDeque<(u64, Vec<JobId>)>,
 }
@@ -55,7 +56,9 @@ impl Calls {
         self.jobs = report.jobs;
         self.jobs.sort_unstable();
         self.jobs.dedup();
-        self.windows.extend(report.windows);
+        self.windows.extend(report.windows.into_iter().map(|(at, job, all)| (at, job, all, 0)));
+        let refused = report.refused.into_iter();
+        self.windows.extend(refused.map(|(at, job, count)| (at, job, Summary::default(), count)));
         if let excess @ 1.. = self.windows.len().saturating_sub(MAX_WINDOWS) {
             self.windows.drain(..excess);
             self.whole_from = now;
@@ -92,9 +95,10 @@ impl Calls {
         let empty = |job: &JobId, second| JobWindow::empty(called(*job), second);
         let mut taken = Vec::new();
         let count = self.windows.len().min(WINDOWS_PER_DELTA + self.jobs.len());
-        for (middle, job, requests) in self.windows.drain(..count) {
+        for (middle, job, requests, refused) in self.windows.drain(..count) {
             let series = &mut taken.push_mut(empty(&job, time.second(middle))).series;
             series.add_both(&requests);
+            series.add_refused(refused);
             // No target judges a TCP connection, but one that failed may have had a request to carry.
             let judged = requests.tallies().iter().map(|it| it.missed).min();
             series.add_unread(judged.map_or(0, |missed| requests.errors().saturating_sub(missed)));

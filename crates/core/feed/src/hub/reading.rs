@@ -64,6 +64,9 @@ pub struct Window {
     pub unreachable_seconds: u64,
     /// Of a called job: the counts of each second's worst caller, where the other callers contradicted it.
     pub disputed: Box<[Tally]>,
+    /// Of a called job: the further requests that proxies refused as a surge.
+    #[serde(default)]
+    pub refused: u64,
 }
 
 impl Window {
@@ -95,6 +98,7 @@ impl Window {
             unreachable_seconds: unreachable,
             disputed,
             short,
+            refused: cell.series.refused(),
         }
     }
 

@@ -43,6 +43,8 @@ pub struct CallerEvidence {
     pub late: u64,
     /// Requests a second.
     pub rate: f64,
+    /// Further requests a second, which proxies refused as a surge. No host sees this demand.
+    pub refused_rate: f64,
     /// The age of the newest report.
     pub age: Duration,
 }
@@ -219,16 +221,17 @@ impl Survey<'_> {
         };
         let worst = quantiles(job).max_by(|a, b| excess(a).total_cmp(&excess(b)));
         // The newest period may lack callers that have yet to report.
-        let latest = newest.stats.total().requests;
-        let rate = match newest.first.since(oldest.first) {
+        let latest = newest.stats.total();
+        let per_second = |all: u64, latest: u64| match newest.first.since(oldest.first) {
             Duration::ZERO => latest as f64 / PERIOD.as_secs_f64(),
-            span => (total.requests - latest) as f64 / span.as_secs_f64(),
+            span => (all - latest) as f64 / span.as_secs_f64(),
         };
         all.counts = CallerEvidence {
             requests: total.requests,
             failed: total.failed,
             late: worst.map_or(0, |(index, _)| total.missed(index) - total.failed),
-            rate,
+            rate: per_second(total.requests, latest.requests),
+            refused_rate: per_second(total.refused, latest.refused),
             age: self.now.since(newest.last),
             ..CallerEvidence::default()
         };

@@ -15,7 +15,7 @@ fn stats(callers: Range<u32>, reach: Reach) -> CallStats {
     let all_if = |it| if reach == it { 100 } else { 0 };
     let (failed, late) = (all_if(Reach::Failing), vec![all_if(Reach::Late)]);
     let (counts, mut stats) =
-        (CallCounts { requests: 100, failed, late, overtaken: 0 }, CallStats::default());
+        (CallCounts { requests: 100, failed, late, ..CallCounts::default() }, CallStats::default());
     for id in callers.map(CallerId) {
         stats.merge(&Caller { id, reach, counts: counts.clone() }.into());
     }

@@ -173,6 +173,7 @@ fn promise(
         diluted: kept != undiluted.and_then(|it| it.kept()),
         requests: called.sketch.count(),
         failed: called.sketch.errors(),
+        refused: called.refused,
         disputed: called.disputed.iter().map(|tally| tally.missed).max().unwrap_or(0),
         coverage: called.coverage,
         targets: targets(called),
