@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use rand::{RngExt, SeedableRng, rngs::SmallRng};
+use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tailbound_model::{HostName, Mono, TaskId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -37,6 +37,11 @@ const WARNED_COST: f64 = 16.0;
 const FIRST_WEIGHT: f64 = 0.1;
 /// Canaries may be so many requests ahead of their share, since choices are random.
 const CANARY_BURST: usize = 16;
+/// A coordinator is asked about at least so many replicas, even if the subset has fewer of its group.
+const LEAST_SHORTLIST: usize = 3;
+
+/// Some replicas, each with the open requests of all its callers.
+pub type Loads = Vec<(TaskId, u16)>;
 
 /// What a service's job says about calling it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -219,6 +224,24 @@ impl<T: Clone> Balancer<T> {
         self.usual().clamp(patience / 4, patience)
     }
 
+    /// Any replica of this router's subset.
+    pub(crate) fn draw(&mut self) -> Option<TaskId> {
+        let position = self.random.random_range(0..self.subset().max(1));
+        self.replicas.get(position).map(|replica| replica.candidate.task)
+    }
+
+    /// Those of a `group` that this router uses, in a random order.
+    pub(crate) fn shortlist(&mut self, group: &[TaskId]) -> Vec<TaskId> {
+        let (mut tasks, subset) = (group.to_vec(), self.subset());
+        if let Some(first_beyond) = self.replicas.get(subset) {
+            tasks.sort_unstable_by_key(|task| self.rank(*task));
+            let used = tasks.partition_point(|task| self.rank(*task) < first_beyond.rank);
+            tasks.truncate(used.max(LEAST_SHORTLIST));
+        }
+        tasks.shuffle(&mut self.random);
+        tasks
+    }
+
     /// Chooses a replica that none of the request's `open` attempts is at, if one will do and the
     /// budget allows. `repeatable` says whether the request may be sent twice.
     pub fn pick(
@@ -227,6 +250,18 @@ impl<T: Clone> Balancer<T> {
         attempt: Attempt,
         repeatable: bool,
         open: &[Ticket],
+    ) -> Option<Pick<T>> {
+        self.pick_by(now, attempt, repeatable, open, &[])
+    }
+
+    /// The same, among the replicas whose true `loads` are known, if one of those will do.
+    pub fn pick_by(
+        &mut self,
+        now: Mono,
+        attempt: Attempt,
+        repeatable: bool,
+        open: &[Ticket],
+        loads: &[(TaskId, u16)],
     ) -> Option<Pick<T>> {
         match attempt {
             Attempt::First => {
@@ -242,8 +277,8 @@ impl<T: Clone> Balancer<T> {
             Attempt::Unsent | Attempt::Hedge | Attempt::Retry => {}
         }
         let (position, is_suspect) = match attempt {
-            Attempt::First => self.choose_first(now, repeatable, open)?,
-            _ => self.choose(now, attempt, repeatable, open, &[])?,
+            Attempt::First => self.choose_first(now, repeatable, open, loads)?,
+            _ => self.choose(now, attempt, repeatable, open, &[], loads)?,
         };
         match attempt {
             Attempt::Hedge => {
@@ -297,9 +332,12 @@ impl<T: Clone> Balancer<T> {
         xxh3_64_with_seed(&task.0.to_le_bytes(), self.seed)
     }
 
+    fn position(&self, task: TaskId) -> Option<usize> {
+        self.replicas.binary_search_by_key(&self.rank(task), |replica| replica.rank).ok()
+    }
+
     fn record(&mut self, task: TaskId) -> Option<&mut Record> {
-        let rank = self.rank(task);
-        let position = self.replicas.binary_search_by_key(&rank, |replica| replica.rank).ok()?;
+        let position = self.position(task)?;
         Some(&mut self.replicas[position].record)
     }
 
@@ -323,22 +361,23 @@ impl<T: Clone> Balancer<T> {
         now: Mono,
         repeatable: bool,
         open: &[Ticket],
+        loads: &[(TaskId, u16)],
     ) -> Option<(usize, bool)> {
-        let mut choice = self.choose(now, Attempt::First, repeatable, open, &[])?;
+        let mut choice = self.choose(now, Attempt::First, repeatable, open, &[], loads)?;
         self.canary_lead = self.canary_lead.saturating_sub(self.canaries.len().max(1));
         if self.canaries.contains(&self.replicas[choice.0].candidate.task) {
             if self.canary_lead < CANARY_BURST * self.replicas.len() {
                 self.canary_lead += self.replicas.len();
             } else {
                 let barred = self.canaries.clone();
-                let other = self.choose(now, Attempt::First, repeatable, open, &barred);
+                let other = self.choose(now, Attempt::First, repeatable, open, &barred, loads);
                 choice = other.filter(|(_, is_suspect)| !is_suspect).unwrap_or(choice);
             }
         }
         Some(choice)
     }
 
-    /// The cheapest of a stretch of the subset, or of all replicas if none of those will do.
+    /// The cheapest of those with `loads` or else of a stretch of the subset, or of all replicas if none of those will do.
     fn choose(
         &mut self,
         now: Mono,
@@ -346,6 +385,7 @@ impl<T: Clone> Balancer<T> {
         repeatable: bool,
         open: &[Ticket],
         barred: &[TaskId],
+        loads: &[(TaskId, u16)],
     ) -> Option<(usize, bool)> {
         let (subset, all) = (self.subset(), self.replicas.len());
         let is_drawn = attempt == Attempt::First && subset < all && !self.canaries.is_empty();
@@ -353,7 +393,9 @@ impl<T: Clone> Balancer<T> {
             *position >= subset && self.canaries.contains(&self.replicas[*position].candidate.task)
         });
         let start = self.random.random_range(0..subset.max(1));
-        let stretch = (start..start + subset.min(COMPARED)).map(|position| position % subset);
+        let known = Vec::from_iter(loads.iter().filter_map(|(task, _)| self.position(*task)));
+        let length = if known.is_empty() { subset.min(COMPARED) } else { 0 };
+        let stretch = (start..start + length).map(|position| position % subset).chain(known);
         let (usual, patience) = (self.usual(), self.patience());
         let trial_after = if repeatable { patience } else { CAUTIOUS_TRIAL };
         let waited = open.iter().map(|ticket| now.since(ticket.sent)).min().unwrap_or_default();
@@ -387,14 +429,18 @@ impl<T: Clone> Balancer<T> {
                 return None;
             }
             let is_trial = attempt == Attempt::First && record.is_due_a_trial(now, trial_after);
-            let cost = record.cost(now, usual, if is_trial { Duration::ZERO } else { stall });
+            let listed = loads.iter().position(|(task, _)| *task == candidate.task);
+            let load = listed.map_or(0, |it| loads[it].1);
+            let cost = record.cost(now, usual, if is_trial { Duration::ZERO } else { stall }, load);
             // A replica in slow start sits out most choices, unless the others are far worse.
             let age = joined.map_or(policy.slow_start, |joined| now.since(joined));
             let sits_out = age < policy.slow_start
                 && !random.random_bool(age.div_duration_f64(policy.slow_start).max(FIRST_WEIGHT));
             let cost = if sits_out { cost / FIRST_WEIGHT } else { cost };
             let cost = if is_warned { cost * WARNED_COST } else { cost };
-            Some(((cost, random.random::<u32>()), (position, is_suspect)))
+            // Ties go as the coordinator has booked them.
+            let tie = listed.map_or_else(|| random.random::<u32>(), |it| it as u32);
+            Some(((cost, tie), (position, is_suspect)))
         };
         let by_cost = |a: &((f64, u32), _), b: &((f64, u32), _)| {
             (a.0.0.total_cmp(&b.0.0)).then(a.0.1.cmp(&b.0.1))

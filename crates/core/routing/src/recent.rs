@@ -74,3 +74,17 @@ impl RecentRate {
         self.current.max(self.last)
     }
 }
+
+/// Events a second, over about the last second.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct FadingRate(f64, Mono);
+
+impl FadingRate {
+    pub fn add(&mut self, now: Mono, count: f64) {
+        *self = Self(self.per_second(now) + count, now);
+    }
+
+    pub fn per_second(self, now: Mono) -> f64 {
+        self.0 * (-now.since(self.1).as_secs_f64()).exp()
+    }
+}

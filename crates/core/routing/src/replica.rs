@@ -107,10 +107,11 @@ impl Record {
 
     /// The wait to expect, in units of `usual`. Replicas that are all within it tie, so that many
     /// quiet callers do not all choose the one that is a little faster.
-    pub fn cost(&self, now: Mono, usual: Duration, stall: Duration) -> f64 {
+    /// All its callers have a `load` of open requests there, as far as that is known.
+    pub fn cost(&self, now: Mono, usual: Duration, stall: Duration, load: u16) -> f64 {
         let slowness = self.latency_seconds.get(now).max(stall.as_secs_f64()) / usual.as_secs_f64();
         let failing = self.errors.get(now);
         let errors = ERROR_COST * failing / (1.0 - failing).max(f64::EPSILON);
-        f64::from(self.open + 1) * slowness.max(errors).max(1.0)
+        f64::from(self.open.max(load.into()) + 1) * slowness.max(errors).max(1.0)
     }
 }

@@ -20,6 +20,7 @@ use crate::{
 /// Shares of the measured capacity.
 const USUAL_LOAD: f64 = 0.3;
 const PEAK_LOAD: f64 = 0.4;
+const HALF_LOAD: f64 = 0.5;
 const OVERLOAD: f64 = 1.3;
 /// By then the servers have withdrawn a dead host's endpoints.
 const WITHDRAWAL: Duration = Duration::from_secs(3);
@@ -36,16 +37,18 @@ async fn capacity(machine: &Machine, service: Service) -> Result<f64> {
 }
 
 /// Runs the proxies in turn on every setup. Prints a line for each, with `show` of every round's record
-/// and the share of extra requests that the replicas took.
+/// and the share of extra requests that the replicas took. A share of the capacity may be `promised`.
 async fn compare(
     (machine, options): (&Machine, &Options),
     run: impl AsyncFn(&mut Rig, f64, u64) -> Result<Record>,
     show: impl Fn(&Record, f64) -> String,
+    promised: Option<f64>,
 ) -> Result<()> {
     for &service in &options.services {
         let capacity = capacity(machine, service).await?;
         let once = async |proxy: &Proxy, setup: Setup, seed| {
-            let mut rig = Rig::behind(machine, proxy, setup).await?;
+            let rate = promised.map(|share| (capacity * share) as u64);
+            let mut rig = Rig::behind(machine, proxy, setup, rate).await?;
             let record = run(&mut rig, capacity, seed).await?;
             anyhow::Ok(show(&record, rig.finish()? as f64 / record.sent() as f64 - 1.0))
         };
@@ -77,7 +80,7 @@ pub async fn stalls(machine: &Machine, options: &Options) -> Result<()> {
     let show = |record: &Record, extra: f64| {
         format!("{:.3}% {:+.1}%", record.late_share() * 100.0, extra * 100.0)
     };
-    compare((machine, options), run, show).await
+    compare((machine, options), run, show, None).await
 }
 
 /// Stops a replica every 4 s on average. Half of the stalls stop its host's router too.
@@ -125,7 +128,7 @@ pub async fn cut(machine: &Machine, options: &Options) -> Result<()> {
         nft("delete table ip cut").map(|()| record)
     };
     let show = |record: &Record, _| format!("{} {}", record.failed(), record.bad_windows());
-    compare((machine, options), run, show).await
+    compare((machine, options), run, show, None).await
 }
 
 pub async fn overload(machine: &Machine, options: &Options) -> Result<()> {
@@ -136,5 +139,31 @@ pub async fn overload(machine: &Machine, options: &Options) -> Result<()> {
         open_loop(&rig.callers(), rate, options.length(), seed).await
     };
     let show = |record: &Record, extra: f64| format!("{} {:+.1}%", record.timely(), extra * 100.0);
-    compare((machine, options), run, show).await
+    compare((machine, options), run, show, None).await
+}
+
+pub async fn surge(machine: &Machine, options: &Options) -> Result<()> {
+    for &times in &options.times {
+        println!("{times} times the promised rate: timely answers in the first two seconds, and in each after");
+        let run = async |rig: &mut Rig, capacity, seed| {
+            let rate = |at| capacity * PEAK_LOAD * if at < WARM_UP { 1.0 } else { times.into() };
+            open_loop(&rig.callers(), rate, options.length(), seed).await
+        };
+        let show = |record: &Record, _| {
+            let seconds = record.timely_by_second();
+            let (first, rest) = seconds.split_at(seconds.len().min(2));
+            format!("{first:?} {}", rest.iter().sum::<usize>() / rest.len().max(1))
+        };
+        compare((machine, options), run, show, Some(PEAK_LOAD)).await?;
+    }
+    Ok(())
+}
+
+pub async fn queues(machine: &Machine, options: &Options) -> Result<()> {
+    println!("Half busy: the p99, and late requests");
+    let run = async |rig: &mut Rig, capacity, seed| {
+        open_loop(&rig.callers(), |_| capacity * HALF_LOAD, options.length(), seed).await
+    };
+    let show = |it: &Record, _| format!("{:.1?} {:.2}%", it.p99(), it.late_share() * 100.0);
+    compare((machine, options), run, show, Some(HALF_LOAD)).await
 }

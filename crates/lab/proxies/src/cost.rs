@@ -31,7 +31,7 @@ pub async fn compare(machine: &Machine, options: &Options) -> Result<()> {
             let direct = p99(&rig.callers()[0], length / 2).await?;
             drop(rig);
             for proxy in &options.proxies {
-                let rig = Rig::behind(machine, proxy, (service, 1, true)).await?;
+                let rig = Rig::behind(machine, proxy, (service, 1, true), None).await?;
                 let (callers, group) = (rig.callers(), &rig.proxies[0].group);
                 let added = p99(&callers[0], length / 2).await? - direct;
                 let (idle, before) = (group.resident_bytes()? >> 20, group.cpu_time()?);

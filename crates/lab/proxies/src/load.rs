@@ -2,7 +2,7 @@
 
 use std::{
     net::SocketAddr,
-    sync::LazyLock,
+    sync::{LazyLock, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -30,6 +30,8 @@ pub const TARGET: Duration = Duration::from_millis(25);
 pub const WARM_UP: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Multiplies the work of the keys that are drawn.
+pub static WORK: OnceLock<usize> = OnceLock::new();
 /// A key that takes no work.
 pub static FREE: LazyLock<Key> = LazyLock::new(|| Key::new(0, 0));
 
@@ -49,7 +51,7 @@ impl Key {
         static KEYS: LazyLock<(Vec<Key>, WeightedIndex<f64>)> = LazyLock::new(|| {
             let rounds = |rank| (3 + rank % 3) * if rank % 10 == 0 { 5 } else { 1 };
             let weights = WeightedIndex::new((1..=300).map(|rank| 1.0 / f64::from(rank)));
-            let keys = (1..=300).map(|rank| Key::new(rank, rounds(rank)));
+            let keys = (1..=300).map(|rank| Key::new(rank, rounds(rank) * WORK.get().unwrap_or(&1)));
             (keys.collect(), weights.expect("they are positive"))
         });
         &KEYS.0[KEYS.1.sample(random)]
@@ -136,6 +138,19 @@ impl Record {
 
     pub fn timely(&self) -> usize {
         self.scored().len() - late(self.scored())
+    }
+
+    /// For each second, by when its requests were due.
+    pub fn timely_by_second(&self) -> Vec<usize> {
+        let windows = self.scored().chunk_by(|a, b| a.0.as_secs() == b.0.as_secs());
+        windows.map(|window| window.len() - late(window)).collect()
+    }
+
+    /// A failure is slower than any answer.
+    pub fn p99(&self) -> Duration {
+        let mut all = Vec::from_iter(self.scored().iter().map(|it| it.1.unwrap_or(TIMEOUT)));
+        all.sort_unstable();
+        all.get(all.len() * 99 / 100).copied().unwrap_or_default()
     }
 
     pub fn late_share(&self) -> f64 {

@@ -30,17 +30,21 @@ enum Case {
     Cut,
     /// Traffic passes the service's capacity in bursts
     Overload,
+    /// Traffic is several times the promised rate, which is 0.4 of the capacity
+    Surge,
+    /// The p99 of a service that is half busy
+    Queues,
     /// Requests a second for one core, added latency, idle memory, and the restart after a crash
     Cost,
 }
 
-/// Compare the router with HAProxy and nginx. It needs root, 6 CPUs, haproxy, nginx, nftables, Node.js,
+/// Compare the router with HAProxy and nginx. It needs root, 3 CPUs, haproxy, nginx, nftables, Node.js,
 /// Go and Debian's golang-google-grpc-dev.
 #[derive(Debug, Parser)]
 struct Options {
-    #[arg(value_delimiter = ',', default_value = "stalls,cut,overload,cost")]
+    #[arg(value_delimiter = ',', default_value = "stalls,cut,overload,surge,queues,cost")]
     cases: Vec<Case>,
-    /// `haproxy`, `nginx`, or the path of a `tailbound` program
+    /// `haproxy`, `haproxy:OPEN:MS` (a limit for each replica, and a queue), `nginx`, or the path of a `tailbound` program
     #[arg(long, value_delimiter = ',', default_value = "haproxy,target/release/tailbound")]
     proxies: Vec<Proxy>,
     #[arg(long, value_delimiter = ',', default_value = "node,go,grpc")]
@@ -51,6 +55,12 @@ struct Options {
     /// Whether requests may be sent twice
     #[arg(long, value_delimiter = ',', default_value = "true,false")]
     idempotent: Vec<bool>,
+    /// How many times the promised rate a surge has
+    #[arg(long, value_delimiter = ',', default_value = "2,4,10")]
+    times: Vec<u8>,
+    /// Multiplies the work of each request
+    #[arg(long, default_value_t = 1)]
+    work: usize,
     /// The length of one run
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(4..))]
     seconds: u64,
@@ -74,6 +84,7 @@ fn main() -> Result<()> {
     unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.context("cannot make a network namespace")?;
     process::run(Command::new("ip").args(["link", "set", "lo", "up"]))?;
     tailbound_transport::daemon::raise_file_limit()?;
+    load::WORK.get_or_init(|| options.work);
     let machine = Machine::prepare()?;
     process::pin(&machine.clients)?;
     tokio::runtime::Runtime::new()?.block_on(async {
@@ -82,6 +93,8 @@ fn main() -> Result<()> {
                 Case::Stalls => cases::stalls(&machine, &options).await,
                 Case::Cut => cases::cut(&machine, &options).await,
                 Case::Overload => cases::overload(&machine, &options).await,
+                Case::Surge => cases::surge(&machine, &options).await,
+                Case::Queues => cases::queues(&machine, &options).await,
                 Case::Cost => cost::compare(&machine, &options).await,
             }?;
         }

@@ -20,7 +20,8 @@ use crate::process::Group;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Proxy {
-    Haproxy,
+    /// With the most requests for each replica, and the ms for which the others may wait.
+    Haproxy(Option<(u32, u32)>),
     Nginx,
     Tailbound(PathBuf),
 }
@@ -29,8 +30,10 @@ impl FromStr for Proxy {
     type Err = Infallible;
 
     fn from_str(word: &str) -> Result<Self, Infallible> {
+        let queue = word.strip_prefix("haproxy:").and_then(|it| it.split_once(':'));
+        let queue = queue.and_then(|(open, ms)| open.parse().ok().zip(ms.parse().ok()));
         Ok(match word {
-            "haproxy" => Self::Haproxy,
+            _ if word == "haproxy" || queue.is_some() => Self::Haproxy(queue),
             "nginx" => Self::Nginx,
             path => Self::Tailbound(path.into()),
         })
@@ -40,7 +43,8 @@ impl FromStr for Proxy {
 impl fmt::Display for Proxy {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Haproxy => formatter.pad("haproxy"),
+            Self::Haproxy(None) => formatter.pad("haproxy"),
+            Self::Haproxy(Some((open, ms))) => formatter.pad(&format!("haproxy:{open}:{ms}")),
             Self::Nginx => formatter.pad("nginx"),
             Self::Tailbound(path) => {
                 formatter.pad(&path.file_name().unwrap_or_default().to_string_lossy())
@@ -73,11 +77,12 @@ impl Proxy {
         let (config, mut routes) = (folder.join("config"), None);
         let mut command = match self {
             Self::Tailbound(program) => Command::new(program),
-            rival => Command::new(rival.to_string()),
+            Self::Haproxy(_) => Command::new("haproxy"),
+            Self::Nginx => Command::new("nginx"),
         };
         match self {
-            Self::Haproxy => {
-                fs::write(&config, haproxy_config(port, callee)?)?;
+            Self::Haproxy(queue) => {
+                fs::write(&config, haproxy_config(port, callee, *queue)?)?;
                 command.arg("-f").arg(config).process_group(0).stderr(Stdio::null());
             }
             Self::Nginx => {
@@ -108,7 +113,7 @@ impl Running {
     }
 }
 
-fn haproxy_config(port: u16, callee: &Callee) -> Result<String> {
+fn haproxy_config(port: u16, callee: &Callee, queue: Option<(u32, u32)>) -> Result<String> {
     let proto = if callee.protocol == Protocol::Grpc { "proto h2" } else { "" };
     let retry = if callee.idempotent.is_empty() { "conn-failure" } else { "all-retryable-errors" };
     let mut text = format!(
@@ -117,6 +122,9 @@ fn haproxy_config(port: u16, callee: &Callee) -> Result<String> {
          listen digest\n bind 127.0.0.1:{port} {proto}\n balance leastconn\n http-reuse always\n\
          retries 2\n retry-on {retry}\n option redispatch 1\n"
     );
+    if let Some((open, ms)) = queue {
+        writeln!(text, " timeout queue {ms}ms\n default-server maxconn {open}")?;
+    }
     for Endpoint { host, address, port, .. } in &callee.endpoints {
         writeln!(text, " server {host} {address}:{port} {proto} check inter 1s fall 2")?;
     }

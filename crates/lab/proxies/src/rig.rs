@@ -36,9 +36,12 @@ impl Machine {
     pub fn prepare() -> Result<Self> {
         let allowed = sched_getaffinity(None)?;
         let mut replicas = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)));
-        ensure!(replicas.len() >= 6, "it needs 6 CPUs");
+        ensure!(replicas.len() >= 3, "it needs 3 CPUs");
         let mut clients = replicas.split_off((replicas.len() * 2 / 3).min(MAX_REPLICAS));
-        let proxies = clients.split_off((clients.len() / 2).min(4));
+        let proxies = match clients.len() {
+            1 => clients.clone(),
+            count => clients.split_off((count / 2).min(4)),
+        };
         let programs = tempfile::tempdir()?;
         service::install(programs.path())?;
         Ok(Self { programs, replicas, proxies, clients })
@@ -88,8 +91,10 @@ impl Rig {
         machine: &Machine,
         proxy: &Proxy,
         (service, callers, idempotent): (Service, u16, bool),
+        rate: Option<u64>,
     ) -> Result<Self> {
         let mut rig = Self::direct(machine, service).await?;
+        (rig.callee.rate, rig.callee.sheds) = (rate, true);
         rig.callee.idempotent.extend(idempotent.then(|| "/*".into()));
         let folder = |port: u16| rig.folder.path().join(port.to_string());
         let residents = rig.callee.endpoints.iter().zip(&machine.replicas);

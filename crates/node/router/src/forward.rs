@@ -12,11 +12,12 @@ use std::{
 };
 
 use tailbound_model::Mono;
-use tailbound_routing::{Attempt, Counting, Ending, Ticket, Wait};
+use tailbound_routing::{Attempt, Counting, Ending, Loads, Outcome, Surplus, Ticket, Wait};
 use tailbound_transport::clock;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
+    dispatch::Dispatched,
     lookout::Complaint,
     service::{Chosen, Service},
 };
@@ -38,6 +39,8 @@ const OVERDUE_POLL: Duration = Duration::from_millis(250);
 pub(crate) enum Failure {
     #[error("has no ready replica")]
     NoReplica,
+    #[error(transparent)]
+    Surplus(Surplus),
     #[error("could not be reached, and has not received the request: {0}")]
     Unsent(String),
     #[error("may have received the request, but gave no answer: {0}")]
@@ -187,6 +190,11 @@ struct Pending<'a, E: Errand> {
     service: &'a Arc<Service>,
     errand: &'a Arc<E>,
     began: Mono,
+    /// Present if a promise covers the request.
+    dispatched: Option<Dispatched<'a>>,
+    /// For its first attempt.
+    loads: Loads,
+    is_settled: bool,
 }
 
 impl<'a, E: Errand> Pending<'a, E> {
@@ -196,14 +204,22 @@ impl<'a, E: Errand> Pending<'a, E> {
         let &[only] = open else { return None };
         let is_overdue = self.errand.counting() == Counting::Request
             && clock::now().since(only.sent) >= patience / 2 + self.errand.held_back();
-        is_overdue.then(|| self.service.lookout.complain(only))
+        is_overdue.then(|| {
+            self.service.dispatch.dispatcher.lock().handle_stall();
+            self.service.lookout.complain(only)
+        })
     }
 
     /// A replica that has `failed` the request gets it again only if no other will do: none is left, or
     /// those that are `open` cannot be reached.
     fn pick(&self, next: Attempt, open: &[Ticket], failed: &[Ticket]) -> Option<Chosen> {
         let manner = (self.errand.is_repeatable(), self.errand.counting());
-        let pick = |avoided: &[_]| self.service.pick(next, manner, avoided);
+        if next == Attempt::First {
+            let chosen = self.service.pick(next, manner, open, &self.loads)?;
+            self.dispatched.iter().for_each(|it| it.note_pick(chosen.ticket.task));
+            return Some(chosen);
+        }
+        let pick = |avoided: &[_]| self.service.pick(next, manner, avoided, &[]);
         if failed.is_empty() {
             return pick(open);
         }
@@ -224,15 +240,21 @@ impl<'a, E: Errand> Pending<'a, E> {
     }
 
     /// The request has an outcome, which counts in place of the drop.
-    fn settle(self, now: Mono) -> Wait {
-        std::mem::ManuallyDrop::new(self).wait(now)
+    fn settle(&mut self, now: Mono, outcome: fn(Duration) -> Outcome) -> Wait {
+        let wait = self.wait(now);
+        self.dispatched.iter_mut().for_each(|it| it.outcome = outcome(wait.took));
+        self.is_settled = true;
+        wait
     }
 }
 
 impl<E: Errand> Drop for Pending<'_, E> {
     fn drop(&mut self) {
+        if self.is_settled {
+            return;
+        }
         let now = clock::now();
-        let wait = self.wait(now);
+        let wait = self.settle(now, Outcome::GivenUp);
         match self.errand.is_cut() {
             true => self.service.meter.lock().handle_request(now, wait, true),
             false => self.service.meter.lock().handle_abandoned(now, wait),
@@ -245,14 +267,31 @@ pub(crate) async fn forward<E: Errand>(
     service: &Arc<Service>,
     errand: &Arc<E>,
 ) -> Result<(Chosen, E::Answer), Failure> {
-    let pending = Pending { service, errand, began: clock::now() };
-    let mut outcome = race(&pending).await;
+    let (began, is_promised) = (clock::now(), errand.counting() == Counting::Request);
+    let dispatched = is_promised.then(|| Dispatched::begin(service, began)).flatten();
+    let mut pending =
+        Pending { service, errand, began, dispatched, loads: Loads::new(), is_settled: false };
+    let admitted = match &mut pending.dispatched {
+        Some(dispatched) => dispatched.admit().await,
+        None => Ok(Loads::new()),
+    };
+    let mut outcome = match admitted {
+        Ok(loads) => {
+            pending.loads = loads;
+            race(&pending).await
+        }
+        Err(surplus) => Err(Failure::Surplus(surplus)),
+    };
     let now = clock::now();
     match &mut outcome {
-        Ok((chosen, _)) => chosen.request_took = Some(pending.settle(now).took),
+        Ok((chosen, _)) => chosen.request_took = Some(pending.settle(now, Outcome::Answered).took),
         Err(Failure::Abandoned) => {}
+        Err(Failure::Surplus(_)) => {
+            pending.settle(now, |_| Outcome::Void);
+            service.meter.lock().handle_surplus(now);
+        }
         Err(failure) => {
-            let wait = pending.settle(now);
+            let wait = pending.settle(now, |_| Outcome::Void);
             service.meter.lock().handle_failure(now, wait, matches!(failure, Failure::Sent(_)));
         }
     }

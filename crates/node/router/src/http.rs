@@ -119,7 +119,11 @@ pub(crate) fn admit(
 
 fn no_place(service: &Service, head: &Parts, why: Refusal) -> Reply {
     service.count_refusal(Some((head.method.as_str(), head.uri.path())));
-    let mut reply = refusal(head, StatusCode::SERVICE_UNAVAILABLE, &why.to_string());
+    come_back_later(head, &why.to_string())
+}
+
+fn come_back_later(head: &Parts, why: &str) -> Reply {
+    let mut reply = refusal(head, StatusCode::SERVICE_UNAVAILABLE, why);
     let fields = reply.headers_mut();
     let _none_before = match fields.contains_key("grpc-status") {
         true => fields.insert("grpc-retry-pushback-ms", HeaderValue::from_static("1000")),
@@ -168,11 +172,13 @@ pub(crate) async fn handle(
     let (chosen, (lease, mut answer)) = match forward(service, &call).await {
         Ok(answered) => answered,
         Err(failure) => {
+            let why = format!("{} {failure}", service.to.job);
             let status = match failure {
+                Failure::Surplus(_) => return come_back_later(&call.head, &why),
                 Failure::Sent(_) | Failure::Abandoned => StatusCode::BAD_GATEWAY,
                 Failure::NoReplica | Failure::Unsent(_) => StatusCode::SERVICE_UNAVAILABLE,
             };
-            return refusal(&call.head, status, &format!("{} {failure}", service.to.job));
+            return refusal(&call.head, status, &why);
         }
     };
     *answer.version_mut() = Version::HTTP_11;

@@ -13,6 +13,7 @@
 
 mod addresses;
 mod coding;
+mod dispatch;
 mod folder;
 mod forward;
 pub mod front;

@@ -1,15 +1,15 @@
-//! Tells the witnesses of a service's replicas which requests are overdue, and takes their warnings.
+//! Talks to the routers on a service's hosts, as its replicas' witnesses and coordinators.
 
 use std::{
     collections::BTreeMap,
     io,
     net::SocketAddr,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
 };
 
 use parking_lot::Mutex;
 use tailbound_model::{Mono, TaskId};
-use tailbound_routing::{SUBSCRIPTION_LASTS, Testimony, Ticket};
+use tailbound_routing::{Letter, SUBSCRIPTION_LASTS, Testimony, Ticket};
 use tailbound_transport::{names, vital};
 use tailbound_wire::Endpoint;
 use tokio::{net::UdpSocket, sync::mpsc};
@@ -28,19 +28,34 @@ type Address = Arc<(String, u16)>;
 pub(crate) struct Lookout {
     /// Each replica's witness, and when to subscribe there again.
     witnesses: Mutex<BTreeMap<TaskId, (Address, Mono)>>,
+    /// The router on each replica's host, and where that is if it needs no look-up.
+    routers: Mutex<BTreeMap<TaskId, (Address, Option<SocketAddr>)>>,
     words: mpsc::Sender<(Address, Question)>,
+    line: Arc<Line>,
+}
+
+struct Line {
+    nonce: u64,
+    /// Opened for the first word, which shows the family of addresses.
+    socket: OnceLock<UdpSocket>,
 }
 
 impl Lookout {
     pub fn start(service: Weak<Service>) -> Self {
         let (words, queue) = mpsc::channel(QUEUED_WORDS);
-        tokio::spawn(vital::task(converse(service, queue)));
-        Self { witnesses: Mutex::default(), words }
+        let line = Arc::new(Line { nonce: rand::random(), socket: OnceLock::new() });
+        tokio::spawn(vital::task(converse(service, queue, line.clone())));
+        Self { witnesses: Mutex::default(), routers: Mutex::default(), words, line }
     }
 
     /// A replica's witness is the router of the next replica on another host, since a host that stalls
     /// takes its own router with it. Every caller has the endpoints in the same order.
     pub fn update(&self, endpoints: &[Endpoint]) {
+        let router = |Endpoint { task, address, router_port, .. }: &Endpoint| {
+            let plain = address.parse().ok().map(|ip| SocketAddr::new(ip, *router_port));
+            (*task, (Arc::new((address.clone(), *router_port)), plain))
+        };
+        *self.routers.lock() = endpoints.iter().map(router).collect();
         let mut witnesses = self.witnesses.lock();
         let mut known = std::mem::take(&mut *witnesses);
         for (position, replica) in endpoints.iter().enumerate().filter(|_| endpoints.len() > 1) {
@@ -60,6 +75,17 @@ impl Lookout {
             *due = ticket.sent + SUBSCRIPTION_LASTS / 3;
             let word = Question::Subscribe { task: ticket.task, cookie: 0 };
             drop(self.words.try_send((witness.clone(), word)));
+        }
+    }
+
+    /// A request may wait for the answer, so it leaves from the request's own thread if it can.
+    pub fn post(&self, letter: Option<Letter>) {
+        let Some((task, group, notice)) = letter else { return };
+        let Some((address, plain)) = self.routers.lock().get(&task).cloned() else { return };
+        let word = Question::Coordinate(group, notice);
+        match self.line.socket.get().zip(plain) {
+            Some((socket, to)) => peers::send_now(socket, to, self.line.nonce, &word),
+            None => drop(self.words.try_send((address, word))),
         }
     }
 
@@ -91,10 +117,9 @@ impl Drop for Complaint<'_> {
 }
 
 /// Runs until the service is dropped.
-async fn converse(service: Weak<Service>, mut queue: mpsc::Receiver<(Address, Question)>) {
-    let (nonce, mut socket) = (rand::random::<u64>(), None::<UdpSocket>);
+async fn converse(service: Weak<Service>, mut queue: mpsc::Receiver<(Address, Question)>, line: Arc<Line>) {
     loop {
-        let heard = async { Some(peers::receive(socket.as_ref()?, Some(nonce)).await) };
+        let heard = async { Some(peers::receive(line.socket.get()?, Some(line.nonce)).await) };
         let (to, word) = tokio::select! {
             queued = queue.recv() => {
                 let Some((witness, word)) = queued else { return };
@@ -109,24 +134,26 @@ async fn converse(service: Weak<Service>, mut queue: mpsc::Receiver<(Address, Qu
                     service.handle_warning(task, warning);
                     continue;
                 }
+                (Reply::Advice(group, advice), Some(service)) => {
+                    service.dispatch.handle_advice(group, advice);
+                    continue;
+                }
                 _ => continue,
             },
         };
-        if let Err(error) = say(&mut socket, to, nonce, &word).await {
-            tracing::debug!(%to, %error, "cannot reach a replica's witness");
+        if let Err(error) = say(&line, to, &word).await {
+            tracing::debug!(%to, %error, "cannot reach the router on a replica's host");
         }
     }
 }
 
-async fn say(
-    socket: &mut Option<UdpSocket>,
-    to: SocketAddr,
-    nonce: u64,
-    word: &Question,
-) -> io::Result<()> {
-    let socket = match socket {
+async fn say(line: &Line, to: SocketAddr, word: &Question) -> io::Result<()> {
+    let socket = match line.socket.get() {
         Some(socket) => socket,
-        None => socket.insert(peers::socket_for(to).await?),
+        None => {
+            let opened = peers::socket_for(to).await?;
+            line.socket.get_or_init(|| opened)
+        }
     };
-    peers::send(socket, to, nonce, word).await
+    peers::send(socket, to, line.nonce, word).await
 }

@@ -11,14 +11,14 @@ use std::{
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tailbound_model::TaskId;
-use tailbound_routing::{SUBSCRIPTION_LASTS, Testimony, Warning, Witness};
+use tailbound_routing::{Advice, Coordinator, GroupKey, Notice, SUBSCRIPTION_LASTS, Testimony, Warning, Witness};
 use tailbound_transport::clock;
 use tokio::{net::UdpSocket, time::interval};
 
 use crate::Folder;
 
 /// More than any datagram takes.
-const DATAGRAM_BYTES: usize = 256;
+const DATAGRAM_BYTES: usize = 512;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
@@ -38,6 +38,8 @@ pub(crate) enum Question {
         attempt: u64,
         testimony: Testimony,
     },
+    /// Routers of 0.5.0 cannot read this, and stay silent.
+    Coordinate(GroupKey, Notice),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,6 +47,7 @@ pub(crate) enum Reply {
     Holds(bool),
     Cookie(TaskId, u64),
     Warning(TaskId, Warning),
+    Advice(GroupKey, Advice),
 }
 
 /// It stays unconnected, since a host with several addresses may answer from another.
@@ -61,6 +64,11 @@ pub(crate) async fn send(
     word: &impl Serialize,
 ) -> io::Result<()> {
     socket.send_to(&tailbound_codec::encode(&(nonce, word)), to).await.map(drop)
+}
+
+/// The same, but a full socket drops it.
+pub(crate) fn send_now(socket: &UdpSocket, to: SocketAddr, nonce: u64, word: &Question) {
+    let _as_if_lost = socket.try_send_to(&tailbound_codec::encode(&(nonce, word)), to);
 }
 
 /// The next datagram that can be read, with its sender and its nonce, which must be any `wanted` one.
@@ -82,12 +90,14 @@ pub(crate) async fn receive<T: DeserializeOwned>(
 /// Answers other routers. Whose a port is comes from the folder as it is at that moment.
 pub(crate) async fn answer(socket: UdpSocket, folder: Folder) {
     let (mut witness, cookies) = (Witness::default(), RandomState::new());
+    let mut coordinator = Coordinator::default();
     let mut sweeps = interval(SUBSCRIPTION_LASTS / 3);
     loop {
         let (from, nonce, question) = tokio::select! {
             received = receive(&socket, None) => received,
             _ = sweeps.tick() => {
                 witness.sweep(clock::now());
+                coordinator.sweep(clock::now());
                 continue;
             }
         };
@@ -102,6 +112,12 @@ pub(crate) async fn answer(socket: UdpSocket, folder: Folder) {
             }
             Question::Subscribe { task, .. } => {
                 (Reply::Cookie(task, cookies.hash_one(asker)), vec![asker])
+            }
+            Question::Coordinate(group, notice) => {
+                let Some(advice) = coordinator.hear(clock::now(), nonce, group, notice) else {
+                    continue;
+                };
+                (Reply::Advice(group, advice), vec![asker])
             }
             Question::Testify { task, attempt, testimony } => {
                 let news = witness.hear(clock::now(), task, (asker, attempt), testimony);

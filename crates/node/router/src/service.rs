@@ -14,14 +14,14 @@ use parking_lot::Mutex;
 use tailbound_model::{Protocol, SpanFilter, SpanKind, TaskId};
 use tailbound_requests::{Patterns, Verdict, is_call_expired};
 use tailbound_routing::{
-    Attempt, Balancer, Candidate, Claim, ClientKey, Counting, Ending, Meter, Policy, RouterReport,
+    Attempt, Balancer, Callers, Candidate, Claim, ClientKey, Counting, Dispatcher, Ending, Meter, Policy, RouterReport,
     Ticket, Wait, Warning,
 };
 use tailbound_transport::clock;
 use tailbound_wire::Callee;
 use tokio::sync::watch;
 
-use crate::{Destination, lookout::Lookout, reports::now_and_second, upstream::Upstream};
+use crate::{Destination, dispatch::Dispatch, lookout::Lookout, reports::now_and_second, upstream::Upstream};
 
 /// How a job is spoken to.
 pub(crate) struct Manner {
@@ -54,7 +54,9 @@ pub(crate) struct Service {
     /// Whether it has a part of the proxy's reserve.
     pub is_guaranteed: AtomicBool,
     manner: watch::Sender<Option<Arc<Manner>>>,
-    balancer: Mutex<Balancer<Arc<Upstream>>>,
+    /// Its lock is taken before the balancer's.
+    pub dispatch: Dispatch,
+    pub balancer: Mutex<Balancer<Arc<Upstream>>>,
     pub meter: Mutex<Meter>,
     pub lookout: Lookout,
 }
@@ -62,7 +64,9 @@ pub(crate) struct Service {
 impl Service {
     pub fn new(to: Destination) -> Arc<Self> {
         let balancer = Mutex::new(Balancer::new(rand::random()));
-        let meter = Mutex::new(Meter::new(now_and_second().1, to.priority.is_some()));
+        let (are_best_effort, are_shaped) = (to.is_best_effort, to.priority.is_some());
+        let meter = Mutex::new(Meter::new(now_and_second().1, are_shaped));
+        let dispatch = Dispatch::new(Dispatcher::new(Callers { are_best_effort, are_shaped }));
         Arc::new_cyclic(|this| {
             let lookout = Lookout::start(this.clone());
             let (number, is_guaranteed) = (rand::random(), AtomicBool::new(false));
@@ -71,6 +75,7 @@ impl Service {
                 number,
                 is_guaranteed,
                 manner: watch::Sender::new(None),
+                dispatch,
                 balancer,
                 meter,
                 lookout,
@@ -81,6 +86,7 @@ impl Service {
     pub fn update(&self, callee: Callee) {
         self.meter.lock().update(&callee);
         self.lookout.update(&callee.endpoints);
+        self.dispatch.dispatcher.lock().update(&callee);
         let counted = callee.counted.as_ref().map(Patterns::new);
         let counts_served =
             callee.counted.as_ref().is_none_or(|it| it.kinds.contains(&SpanKind::Server));
@@ -145,8 +151,9 @@ impl Service {
         attempt: Attempt,
         (repeatable, counting): (bool, Counting),
         open: &[Ticket],
+        loads: &[(TaskId, u16)],
     ) -> Option<Chosen> {
-        let pick = self.balancer.lock().pick(clock::now(), attempt, repeatable, open)?;
+        let pick = self.balancer.lock().pick_by(clock::now(), attempt, repeatable, open, loads)?;
         if counting == Counting::Request {
             self.lookout.note_attempt(pick.ticket);
         }
@@ -176,6 +183,7 @@ impl Service {
     }
 
     pub fn handle_warning(&self, task: TaskId, warning: Warning) {
+        self.dispatch.dispatcher.lock().handle_stall();
         self.balancer.lock().handle_warning(clock::now(), task, warning);
     }
 
