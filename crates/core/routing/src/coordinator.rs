@@ -151,11 +151,7 @@ impl<C: Copy + Ord> Group<C> {
             self.book((caller, at), tasks[position], now);
         }
         let is_limiting = judged.is_some() && self.limiter.is_limiting(now, &self.targets);
-        Advice {
-            at,
-            open: verdict.map(|()| open),
-            rates: rates.map(|it| it as f32), is_limiting,
-        }
+        Advice { at, open: verdict.map(|()| open), rates: rates.map(|it| it as f32), is_limiting }
     }
 
     fn book(&mut self, request: (C, Mono), task: TaskId, since: Mono) {

@@ -85,7 +85,8 @@ pub struct Dispatcher {
     callers: Callers,
     job: Option<JobId>,
     targets: Vec<Target>,
-    /// Absent if nothing may be refused.
+    promised: Option<u64>,
+    /// The same, but absent if nothing may be refused.
     rate: Option<f64>,
     /// Stretches of the endpoints, which every caller has in the same order.
     groups: Vec<Group>,
@@ -109,6 +110,7 @@ impl Dispatcher {
     pub fn update(&mut self, callee: &Callee) {
         (self.job, self.replicas) = (callee.job, callee.endpoints.len());
         self.targets.clone_from(&callee.targets);
+        self.promised = callee.rate;
         self.rate = callee.rate.filter(|_| callee.sheds).map(|rate| rate as f64);
         let (all, count) = (self.replicas, self.replicas.div_ceil(GROUP));
         self.groups.resize_with(count, Group::default);
@@ -124,6 +126,14 @@ impl Dispatcher {
     /// A request is overdue, this caller's or another's.
     pub fn handle_stall(&mut self) {
         self.alert.0 = ALERT_FOR;
+    }
+
+    /// A request that has waited longer than this for its proxy is late already. At most so many of those
+    /// may be open: at the promised rate, the replicas answer them all in half a target.
+    pub fn backlog(&self) -> Option<(Duration, usize)> {
+        let (rate, target) = (self.promised? as f64, tightest(&self.targets));
+        let window = ((rate * target.as_secs_f64() / 2.0) as usize).max(self.replicas).max(1);
+        Some((self.targets.iter().map(|it| it.latency).max()?, window))
     }
 
     /// Takes a request that the promise covers. There is no turn if the service has no promise, or no replica.
@@ -245,7 +255,8 @@ impl Dispatcher {
         let (group, own) = (&self.groups[number], self.own.per_second(now));
         let others = self.others(now, group).map(|[a, b]| a + b);
         let sees_enough = others.is_some_and(|others| {
-            own >= NEARLY_ALL * (own + others) || own + others > MAX_ASKED.1 * self.groups.len() as f64
+            own >= NEARLY_ALL * (own + others)
+                || own + others > MAX_ASKED.1 * self.groups.len() as f64
         });
         let target = tightest(&self.targets);
         // A coordinator shares its CPUs with a replica, which a surge keeps busy.

@@ -144,7 +144,9 @@ pub async fn overload(machine: &Machine, options: &Options) -> Result<()> {
 
 pub async fn surge(machine: &Machine, options: &Options) -> Result<()> {
     for &times in &options.times {
-        println!("{times} times the promised rate: timely answers in the first two seconds, and in each after");
+        println!(
+            "{times} times the promised rate: timely answers in the first two seconds, and in each after"
+        );
         let run = async |rig: &mut Rig, capacity, seed| {
             let rate = |at| capacity * PEAK_LOAD * if at < WARM_UP { 1.0 } else { times.into() };
             open_loop(&rig.callers(), rate, options.length(), seed).await

@@ -51,7 +51,8 @@ impl Key {
         static KEYS: LazyLock<(Vec<Key>, WeightedIndex<f64>)> = LazyLock::new(|| {
             let rounds = |rank| (3 + rank % 3) * if rank % 10 == 0 { 5 } else { 1 };
             let weights = WeightedIndex::new((1..=300).map(|rank| 1.0 / f64::from(rank)));
-            let keys = (1..=300).map(|rank| Key::new(rank, rounds(rank) * WORK.get().unwrap_or(&1)));
+            let keys =
+                (1..=300).map(|rank| Key::new(rank, rounds(rank) * WORK.get().unwrap_or(&1)));
             (keys.collect(), weights.expect("they are positive"))
         });
         &KEYS.0[KEYS.1.sample(random)]

@@ -89,6 +89,9 @@ pub(crate) trait Errand: Send + Sync + 'static {
 
     fn counting(&self) -> Counting;
 
+    /// For how long it lay unread at the proxy's socket.
+    fn waited(&self) -> Duration;
+
     /// For how long the caller itself has kept the request waiting.
     fn held_back(&self) -> Duration;
 
@@ -242,7 +245,10 @@ impl<'a, E: Errand> Pending<'a, E> {
     /// The request has an outcome, which counts in place of the drop.
     fn settle(&mut self, now: Mono, outcome: fn(Duration) -> Outcome) -> Wait {
         let wait = self.wait(now);
-        self.dispatched.iter_mut().for_each(|it| it.outcome = outcome(wait.took));
+        if let Some(dispatched) = &mut self.dispatched {
+            let before = dispatched.began().since(self.began);
+            dispatched.outcome = outcome(wait.took.saturating_sub(before));
+        }
         self.is_settled = true;
         wait
     }
@@ -267,18 +273,25 @@ pub(crate) async fn forward<E: Errand>(
     service: &Arc<Service>,
     errand: &Arc<E>,
 ) -> Result<(Chosen, E::Answer), Failure> {
-    let (began, is_promised) = (clock::now(), errand.counting() == Counting::Request);
-    let dispatched = is_promised.then(|| Dispatched::begin(service, began)).flatten();
+    let (mut now, waited) = (clock::now(), errand.waited());
+    let (dispatched, loads, is_settled) = Default::default();
     let mut pending =
-        Pending { service, errand, began, dispatched, loads: Loads::new(), is_settled: false };
-    let admitted = match &mut pending.dispatched {
-        Some(dispatched) => dispatched.admit().await,
-        None => Ok(Loads::new()),
-    };
+        Pending { service, errand, began: now - waited, dispatched, loads, is_settled };
+    let (mut place, mut admitted) = (None, Ok(Loads::new()));
+    if errand.counting() == Counting::Request {
+        if !waited.is_zero() {
+            place = service.dispatch.pace(waited).await;
+            now = clock::now();
+        }
+        pending.dispatched = Dispatched::begin(service, now);
+    }
+    if let Some(dispatched) = &mut pending.dispatched {
+        admitted = dispatched.admit().await;
+    }
     let mut outcome = match admitted {
         Ok(loads) => {
             pending.loads = loads;
-            race(&pending).await
+            holding(place, pin!(race(&pending))).await
         }
         Err(surplus) => Err(Failure::Surplus(surplus)),
     };
@@ -298,6 +311,19 @@ pub(crate) async fn forward<E: Errand>(
     outcome
 }
 
+/// Keeps a `place` while `work` runs, but no longer than the time that comes with it.
+async fn holding<F: Future>(
+    place: Option<(impl Sized, Duration)>,
+    mut work: Pin<&mut F>,
+) -> F::Output {
+    if let Some((_place, limit)) = place
+        && let Ok(done) = timeout(limit, work.as_mut()).await
+    {
+        return done;
+    }
+    work.await
+}
+
 /// Dropping the attempts that have lost cancels them.
 async fn race<E: Errand>(pending: &Pending<'_, E>) -> Result<(Chosen, E::Answer), Failure> {
     let &Pending { service, errand, .. } = pending;
@@ -305,7 +331,8 @@ async fn race<E: Errand>(pending: &Pending<'_, E>) -> Result<(Chosen, E::Answer)
     let mut attempts = Attempts { open: Vec::new(), futures: Vec::new() };
     let mut failed = Vec::<Ticket>::new();
     let (mut fallback, mut failure) = (None, Failure::NoReplica);
-    let mut now = Instant::now();
+    let began = Instant::now();
+    let mut now = began;
     let (mut deadline, mut look_at) = (now + CONNECT_LIMIT, now + OVERDUE_POLL);
     let (mut complaint, mut is_first) = (None, true);
     loop {
@@ -333,8 +360,7 @@ async fn race<E: Errand>(pending: &Pending<'_, E>) -> Result<(Chosen, E::Answer)
         } else {
             complaint = complaint.or_else(|| pending.complain(open, wait));
             // A hedge that is refused now may still be in time a little later.
-            let soon =
-                (next == Some(Attempt::Hedge)).then(|| clock::now().since(pending.began) / 3);
+            let soon = (next == Some(Attempt::Hedge)).then(|| began.elapsed() / 3);
             wait = soon.map_or(ASK_AGAIN, |soon| soon.min(ASK_AGAIN));
         }
         let next_at = next.map(|_| now + wait);

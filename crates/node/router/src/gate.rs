@@ -148,6 +148,11 @@ impl Lane {
     pub fn give_to(&self, pass: &Arc<Pass>) {
         *self.0.lock() = Arc::downgrade(pass);
     }
+
+    /// Whether the last request that it was given to is still in progress.
+    pub fn is_in_use(&self) -> bool {
+        self.0.lock().strong_count() > 0
+    }
 }
 
 /// Keeps a socket's reads small, and so the buffers that they pass through, unless their request may

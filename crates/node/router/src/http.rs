@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    os::fd::AsRawFd,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -18,6 +19,7 @@ use http::{
 use http_body_util::{Either, Full};
 use hyper::{body::Body, upgrade::OnUpgrade};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use tailbound_model::{Mono, Protocol};
 use tailbound_requests::{HEDGE_HEADER, is_grpc_failure, is_http_failure};
@@ -28,12 +30,13 @@ use tokio::time::{sleep, timeout};
 use crate::{
     coding::Gunzip,
     forward::{Errand, Failure, Miss, Permits, forward},
-    gate::{Gate, Pass},
+    front::LOOK_INTERVAL,
+    gate::{Gate, Lane, Pass},
     headers,
     inbound::{Caller, Terms, Upload},
     relayed::Relayed,
     service::{Chosen, Service},
-    socket::Brittle,
+    socket::{Brittle, Waited, has_peer_left},
     tape::Tape,
     tunnel,
     upstream::{BUFFER_BYTES, Download, Lease, Unanswered},
@@ -61,6 +64,8 @@ pub(crate) type Reply = Response<Either<Relayed, Full<Bytes>>>;
 
 /// Serves one caller's connection.
 pub(crate) async fn serve(service: Arc<Service>, caller: Brittle, gate: &Arc<Gate>, shift: Shift) {
+    let socket = caller.as_raw_fd();
+    let (waited, latest) = (Mutex::new(Waited::at(socket)), Lane::default());
     let has_idled = async || {
         shift.over().await;
         sleep(RETIRING_IDLE_LIMIT).await;
@@ -72,7 +77,9 @@ pub(crate) async fn serve(service: Arc<Service>, caller: Brittle, gate: &Arc<Gat
     let Ok(caller) = caller else { return };
     let answer = |request: Request<Upload>, pass: Arc<Pass>| {
         let (service, shift, version) = (service.clone(), shift.clone(), request.version());
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
+        waited.lock().take().map(|it| head.extensions.insert(it));
+        latest.give_to(&pass);
         let refused = admit(&service, gate, None, &head, &pass);
         async move {
             let mut reply = match refused {
@@ -86,7 +93,20 @@ pub(crate) async fn serve(service: Arc<Service>, caller: Brittle, gate: &Arc<Gat
     // HTTP/2 has a way to close that loses no request.
     let is_http2 = caller.is_http2;
     let finish = async { if is_http2 { shift.over().await } else { has_idled().await } };
-    caller.serve(&TERMS, answer, finish).await;
+    // hyper does not read on to the end of a connection while it holds a pipelined request.
+    let has_left = async {
+        loop {
+            sleep(LOOK_INTERVAL).await;
+            if latest.is_in_use() && has_peer_left(socket) {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = caller.serve(&TERMS, answer, finish) => {}
+        () = has_left, if !is_http2 => {}
+    }
 }
 
 /// Refuses the requests of a connection that has no place.
@@ -167,8 +187,8 @@ pub(crate) async fn handle(
     // An HTTP/2 replica may decline any request, which then goes again.
     let tape = Tape::new(body, repeatable || is_http2, head.extensions.remove(), &pass);
     head.headers.remove(HEDGE_HEADER);
-    let call =
-        Arc::new(Call { head, tape, pass, repeatable, counting, waiting: AtomicU32::new(0) });
+    let (Waited(waited), waiting) = (head.extensions.remove().unwrap_or_default(), 0.into());
+    let call = Arc::new(Call { head, tape, pass, repeatable, counting, waited, waiting });
     let (chosen, (lease, mut answer)) = match forward(service, &call).await {
         Ok(answered) => answered,
         Err(failure) => {
@@ -268,6 +288,7 @@ pub(crate) struct Call {
     pub pass: Arc<Pass>,
     repeatable: bool,
     counting: Counting,
+    waited: Duration,
     /// How many copies of it have been sent, and have no outcome yet.
     waiting: AtomicU32,
 }
@@ -289,6 +310,10 @@ impl Errand for Call {
 
     fn counting(&self) -> Counting {
         self.counting
+    }
+
+    fn waited(&self) -> Duration {
+        self.waited
     }
 
     fn held_back(&self) -> Duration {

@@ -117,7 +117,11 @@ impl Drop for Complaint<'_> {
 }
 
 /// Runs until the service is dropped.
-async fn converse(service: Weak<Service>, mut queue: mpsc::Receiver<(Address, Question)>, line: Arc<Line>) {
+async fn converse(
+    service: Weak<Service>,
+    mut queue: mpsc::Receiver<(Address, Question)>,
+    line: Arc<Line>,
+) {
     loop {
         let heard = async { Some(peers::receive(line.socket.get()?, Some(line.nonce)).await) };
         let (to, word) = tokio::select! {

@@ -11,7 +11,9 @@ use std::{
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tailbound_model::TaskId;
-use tailbound_routing::{Advice, Coordinator, GroupKey, Notice, SUBSCRIPTION_LASTS, Testimony, Warning, Witness};
+use tailbound_routing::{
+    Advice, Coordinator, GroupKey, Notice, SUBSCRIPTION_LASTS, Testimony, Warning, Witness,
+};
 use tailbound_transport::clock;
 use tokio::{net::UdpSocket, time::interval};
 

@@ -14,14 +14,16 @@ use parking_lot::Mutex;
 use tailbound_model::{Protocol, SpanFilter, SpanKind, TaskId};
 use tailbound_requests::{Patterns, Verdict, is_call_expired};
 use tailbound_routing::{
-    Attempt, Balancer, Callers, Candidate, Claim, ClientKey, Counting, Dispatcher, Ending, Meter, Policy, RouterReport,
-    Ticket, Wait, Warning,
+    Attempt, Balancer, Callers, Candidate, Claim, ClientKey, Counting, Dispatcher, Ending, Meter,
+    Policy, RouterReport, Ticket, Wait, Warning,
 };
 use tailbound_transport::clock;
 use tailbound_wire::Callee;
 use tokio::sync::watch;
 
-use crate::{Destination, dispatch::Dispatch, lookout::Lookout, reports::now_and_second, upstream::Upstream};
+use crate::{
+    Destination, dispatch::Dispatch, lookout::Lookout, reports::now_and_second, upstream::Upstream,
+};
 
 /// How a job is spoken to.
 pub(crate) struct Manner {
@@ -86,7 +88,7 @@ impl Service {
     pub fn update(&self, callee: Callee) {
         self.meter.lock().update(&callee);
         self.lookout.update(&callee.endpoints);
-        self.dispatch.dispatcher.lock().update(&callee);
+        self.dispatch.update(&callee);
         let counted = callee.counted.as_ref().map(Patterns::new);
         let counts_served =
             callee.counted.as_ref().is_none_or(|it| it.kinds.contains(&SpanKind::Server));

@@ -26,6 +26,9 @@ static LINGERING: Semaphore = Semaphore::const_new(512);
 /// A reset waits for a peer that has taken more within this time, which outlasts a lost packet.
 const LAST_BYTES_PAUSE: Duration = Duration::from_millis(300);
 const LAST_BYTES_POLL: Duration = Duration::from_millis(5);
+/// States of a connection, as `tcp_info` numbers them.
+const CLOSED: u8 = 7;
+const CLOSE_WAIT: u8 = 8;
 
 /// A stream that ends in a reset unless it was shut down, even if this process is killed. So its peer
 /// cannot take a broken stream for a whole one.
@@ -80,9 +83,27 @@ impl Drop for Brittle {
     }
 }
 
+/// How long a new connection's first request lay unread, while the proxy was paused or busy.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Waited(pub Duration);
+
+impl Waited {
+    /// Call it before the first read. Gives nothing for a wait too short for the kernel's ticks to show.
+    pub fn at(socket: RawFd) -> Option<Self> {
+        const LONGEST_TICK: Duration = Duration::from_millis(10);
+        let info = tcp_info(socket);
+        let since = Duration::from_millis(info.tcpi_last_data_recv.into());
+        (info.tcpi_bytes_received > 0 && since > LONGEST_TICK).then(|| Self(since - LONGEST_TICK))
+    }
+}
+
+/// Whether the peer has closed or reset the connection, though bytes before that may be unread.
+pub(crate) fn has_peer_left(socket: RawFd) -> bool {
+    matches!(tcp_info(socket).tcpi_state, CLOSED | CLOSE_WAIT)
+}
+
 /// Whether the kernel holds bytes that the peer may yet take.
 pub(crate) fn owes_bytes(socket: RawFd) -> bool {
-    const CLOSED: u8 = 7;
     let info = tcp_info(socket);
     info.tcpi_state != CLOSED && (info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0)
 }
@@ -94,6 +115,12 @@ async fn deliver(socket: RawFd) {
         if std::mem::replace(&mut taken, tcp_info(socket).tcpi_bytes_acked) < taken {
             since = Instant::now();
         }
+    }
+}
+
+impl AsRawFd for Brittle {
+    fn as_raw_fd(&self) -> RawFd {
+        self.stream.as_raw_fd()
     }
 }
 

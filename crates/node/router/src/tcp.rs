@@ -26,6 +26,10 @@ impl Errand for Dial {
         Counting::Connection
     }
 
+    fn waited(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn held_back(&self) -> Duration {
         Duration::ZERO
     }

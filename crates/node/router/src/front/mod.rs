@@ -19,7 +19,9 @@ use std::{
 
 use arc_swap::ArcSwap;
 use futures::FutureExt;
+use http::Request;
 pub use ipnet::IpNet;
+use parking_lot::Mutex;
 use rustls::{
     ServerConfig,
     crypto::ring,
@@ -38,18 +40,18 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{io::InspectReader, sync::CancellationToken};
 
-pub(crate) use self::patience::Exchange;
+pub(crate) use self::patience::{Exchange, LOOK_INTERVAL};
 pub use self::routes::Routes;
 use self::{
     head::{Client, MAX_HEAD_BYTES, host_name},
-    patience::{GREETING_LIMIT, LOOK_INTERVAL, Verdict, Visit},
+    patience::{GREETING_LIMIT, Verdict, Visit},
 };
 use crate::{
     Folder,
     gate::Gate,
-    inbound::{Caller, Terms},
+    inbound::{Caller, Terms, Upload},
     reports,
-    socket::Brittle,
+    socket::{Brittle, Waited},
     table::Table,
     worker::{BACKLOG, Shift, next_caller},
 };
@@ -205,6 +207,7 @@ impl Front {
         is_tls: bool,
     ) {
         let socket = stream.as_raw_fd();
+        let socket = (socket, Waited::at(socket));
         let (stream, address) = (Brittle::new(stream), from.ip().to_canonical());
         let is_trusted = self.settings.trusted_proxies.iter().any(|it| it.contains(&address));
         let mut client = Client { address, is_trusted, server_name: None };
@@ -223,7 +226,7 @@ impl Front {
     async fn converse(
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        socket: RawFd,
+        (socket, waited): (RawFd, Option<Waited>),
         client: Client,
         place: Arc<Connection>,
     ) {
@@ -231,7 +234,9 @@ impl Front {
             (Visit::new(place, socket, self.table.gate.requests.clone()), Arc::new(client));
         let reader = visit.clone();
         let stream = InspectReader::new(stream, move |bytes: &[u8]| reader.note_read(bytes));
-        let answer = |request, pass| {
+        let waited = Mutex::new(waited);
+        let answer = |mut request: Request<Upload>, pass| {
+            waited.lock().take().map(|it| request.extensions_mut().insert(it));
             let begun = visit.begin(pass);
             let (front, client) = (self.clone(), client.clone());
             async move { front.answer(&client, request, begun).await }

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::head::MAX_HEAD_BYTES;
 use crate::{
     gate::{Pass, Seat, Seats},
-    socket::{owes_bytes, tcp_info},
+    socket::{has_peer_left, owes_bytes, tcp_info},
 };
 
 /// For the TLS handshake, and again for the head of the first request.
@@ -29,7 +29,7 @@ const IDLE_LIMIT: Duration = Duration::from_secs(75);
 const STALL_LIMIT: Duration = Duration::from_secs(60);
 /// A client that has taken this many bytes has read a part. Answers to its pings are fewer.
 const PART_BYTES: u64 = 4096;
-pub(super) const LOOK_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What one client's connection is waiting for.
 pub(super) struct Visit {
@@ -106,6 +106,10 @@ impl Visit {
     /// Call it every [`LOOK_INTERVAL`]. A client that has stalled for that long makes way if need be.
     pub fn look(&self) -> Verdict {
         let open = self.state.lock().open.clone();
+        // hyper does not read on to the end of a connection while it holds a pipelined request.
+        if !open.is_empty() && has_peer_left(self.socket) {
+            return Verdict::Close;
+        }
         if self.has_read_a_part() {
             open.iter().filter_map(Weak::upgrade).for_each(|it| it.download.start_over());
         }

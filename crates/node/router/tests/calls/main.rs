@@ -10,3 +10,4 @@ mod passing;
 mod reports;
 mod rig;
 mod sharing;
+mod surges;

@@ -18,9 +18,9 @@ use crate::{
     rig::{Rig, channel, text},
 };
 
-const TARGET: Target = Target { quantile: Quantile::P99, latency: Duration::from_millis(400) };
+pub const TARGET: Target = Target { quantile: Quantile::P99, latency: Duration::from_millis(400) };
 
-fn rig(protocol: Protocol) -> Rig {
+pub fn rig(protocol: Protocol) -> Rig {
     let mut rig = Rig::new(protocol);
     (rig.callee.job, rig.callee.targets) = (Some(JobId(7)), vec![TARGET]);
     rig.callee.counted = Some(SpanFilter { exclude: vec!["/poll".into()], ..Default::default() });
@@ -29,27 +29,32 @@ fn rig(protocol: Protocol) -> Rig {
 }
 
 /// Stands for the agent.
-struct Host {
+pub struct Host {
     reports: mpsc::UnboundedReceiver<RouterReport>,
     requests: Summary,
     failing: Vec<TaskId>,
+    /// In its windows, and in its word on the service.
+    pub refused: [u64; 2],
 }
 
 impl Host {
-    fn start(rig: &Rig) -> Self {
+    pub fn start(rig: &Rig) -> Self {
         let (folder, (sender, reports)) = (rig.folder.clone(), mpsc::unbounded_channel());
         let take = move |_, report: Option<_>| _ = report.map(|report| sender.send(report).ok());
         tokio::spawn(async move { collect_reports(&folder, take).await });
-        Self { reports, requests: Summary::default(), failing: Vec::new() }
+        Self { reports, requests: Summary::default(), failing: Vec::new(), refused: [0; 2] }
     }
 
     /// Takes reports until they cover so many seconds from now, and gives all requests so far, the
     /// failed ones and the misses.
-    async fn counts_after(&mut self, seconds: u64) -> [u64; 3] {
+    pub async fn counts_after(&mut self, seconds: u64) -> [u64; 3] {
         let end = clock::now() + Duration::from_secs(seconds);
         loop {
             let report = self.reports.recv().await.unwrap();
             report.windows.iter().for_each(|(.., requests)| self.requests.merge(requests));
+            self.refused[0] += report.refused.iter().map(|(.., count)| count).sum::<u64>();
+            self.refused[1] +=
+                report.calls.services.values().map(|it| it.total().refused).sum::<u64>();
             let failing =
                 report.calls.replicas.iter().filter(|it| it.1.named[0].reach == Reach::Failing);
             self.failing.extend(failing.map(|(task, _)| task));
