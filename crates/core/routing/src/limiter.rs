@@ -222,8 +222,8 @@ impl Limiter {
         };
         // For a p99, a quarter of the requests are then late.
         let is_late = over_target(|it| it * 0.75) > 1.0;
-        // A few requests that a stall has trapped say nothing of the queues.
-        let most = 3.0 * mean / tightest(targets).as_secs_f64();
+        // A few long requests, or some that a stall has trapped, say nothing of the queues.
+        let most = 2.0 * mean / tightest(targets).as_secs_f64();
         let strain = over_target(|it| it.min(HIGHEST_QUANTILE)).min(most);
         self.late_rounds = if is_late { self.late_rounds.saturating_add(1) } else { 0 };
         // Limiters that took each other's queues for calm would outbid each other.

@@ -266,7 +266,10 @@ impl Meter {
             Some(Caller { id: CallerId(0), reach, counts })
         };
         let of_service = word(&mut self.service).filter(|_| !self.is_starting);
-        report.calls.services.extend(of_service.map(|it| (job, it.into())));
+        // Committed and best-effort callers of one job have a meter each.
+        if let Some(caller) = of_service {
+            report.calls.services.entry(job).or_default().merge(&caller.into());
+        }
         for (task, contact) in &mut self.replicas {
             let Some(caller) = word(contact) else { continue };
             let is_sample = caller.reach != Reach::Failing

@@ -440,3 +440,12 @@ fn no_notice_can_crash_a_coordinator() {
         assert_eq!(coordinator.hear(now, any(2), (JobId(1), 0), notice).is_some(), is_fair);
     }
 }
+
+#[test]
+fn a_service_whose_slow_requests_take_over_half_of_the_target_is_not_starved() {
+    for (callers, surge) in [(1, 4.0), (1, 10.0), (200, 4.0), (200, 10.0)] {
+        let (work, traffic) = (|draw| 5.0 * uneven(draw), |_| [100.0, 0.0]);
+        let world = World { callers, surge, work, traffic, promised: 100, length: 30.0, ..WORLD };
+        answers_at_least(0.85 * CAPACITY / 5.0, "long requests", &world);
+    }
+}

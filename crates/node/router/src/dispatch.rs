@@ -47,7 +47,7 @@ impl Dispatch {
     /// backlog of a pause makes no others late, and callers that have gone cost the replicas nothing.
     pub async fn pace(&self, waited: Duration) -> Option<(OwnedSemaphorePermit, Duration)> {
         let ((target, _), places) = self.backlog.lock().clone().filter(|it| waited > it.0.0)?;
-        // The caller's connection is read again, which shows whether it has closed.
+        // The caller's connection is read again meanwhile, which shows whether it has closed.
         tokio::task::yield_now().await;
         Some((places.acquire_owned().await.ok()?, target))
     }

@@ -19,7 +19,6 @@ use http::{
 use http_body_util::{Either, Full};
 use hyper::{body::Body, upgrade::OnUpgrade};
 use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use tailbound_model::{Mono, Protocol};
 use tailbound_requests::{HEDGE_HEADER, is_grpc_failure, is_http_failure};
@@ -65,7 +64,7 @@ pub(crate) type Reply = Response<Either<Relayed, Full<Bytes>>>;
 /// Serves one caller's connection.
 pub(crate) async fn serve(service: Arc<Service>, caller: Brittle, gate: &Arc<Gate>, shift: Shift) {
     let socket = caller.as_raw_fd();
-    let (waited, latest) = (Mutex::new(Waited::at(socket)), Lane::default());
+    let (waited, latest) = (Waited::at(socket), Lane::default());
     let has_idled = async || {
         shift.over().await;
         sleep(RETIRING_IDLE_LIMIT).await;
@@ -74,11 +73,11 @@ pub(crate) async fn serve(service: Arc<Service>, caller: Brittle, gate: &Arc<Gat
         caller = Caller::hear(caller) => caller,
         () = has_idled() => return,
     };
-    let Ok(caller) = caller else { return };
+    let Ok(mut caller) = caller else { return };
+    caller.waited = waited;
     let answer = |request: Request<Upload>, pass: Arc<Pass>| {
         let (service, shift, version) = (service.clone(), shift.clone(), request.version());
-        let (mut head, body) = request.into_parts();
-        waited.lock().take().map(|it| head.extensions.insert(it));
+        let (head, body) = request.into_parts();
         latest.give_to(&pass);
         let refused = admit(&service, gate, None, &head, &pass);
         async move {

@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
-use futures::FutureExt;
+use futures::{FutureExt, future::maybe_done};
 use h2::{Reason, server::SendResponse};
 use http::{
     HeaderValue, Method, Request, Response, StatusCode,
@@ -26,6 +26,7 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio_util::sync::CancellationToken;
 
@@ -34,6 +35,7 @@ use crate::{
     headers, http2,
     inflow::{Inflow, Windows},
     paced::{Paced, Part},
+    socket::Waited,
     tape::Error,
     trailers::{Trailed, Trailers},
     upstream::{MAX_HEADERS, STREAM_WINDOW},
@@ -66,6 +68,8 @@ pub(crate) struct Caller<S> {
     first: Bytes,
     pub is_http2: bool,
     throttle: Option<Throttle>,
+    /// Its first request is given this.
+    pub waited: Option<Waited>,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Caller<S> {
@@ -81,6 +85,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Caller<S> {
             is_http2: first.starts_with(PREFACE),
             first: first.into(),
             throttle: None,
+            waited: None,
         })
     }
 
@@ -94,6 +99,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Caller<S> {
         F: Future<Output = Response<B>> + Send + 'static,
         B: Body<Error = Error, Data: Default + Send> + Unpin + Send + 'static,
     {
+        let waited = Mutex::new(self.waited);
+        let answer = |mut request: Request<Upload>, pass| match waited.lock().take() {
+            Some(waited) => {
+                request.extensions_mut().insert(waited);
+                begun(answer(request, pass)).left_future()
+            }
+            None => answer(request, pass).right_future(),
+        };
         if self.is_http2 {
             let _callers_own_affair = Box::pin(serve_http2(self, terms, answer, finish)).await;
             return;
@@ -123,6 +136,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Caller<S> {
             let _callers_own_affair = connection.await;
         };
         cut.run_until_cancelled(served).await;
+    }
+}
+
+/// hyper drops a request unseen if its caller has gone already. One that has begun counts as a miss.
+fn begun<F: Future>(reply: F) -> impl Future<Output = F::Output> {
+    let mut reply = Box::pin(maybe_done(reply));
+    let _may_be_ready = reply.as_mut().now_or_never();
+    async move {
+        reply.as_mut().await;
+        reply.as_mut().take_output().expect("it is done")
     }
 }
 

@@ -196,6 +196,14 @@ mod tests {
     }
 
     #[test]
+    fn refused_requests_go_up_apart_from_the_others() {
+        let (mut calls, refused) = (Calls::default(), vec![(at(1), JobId(1), 7)]);
+        calls.handle_report(at(2), 1, RouterReport { refused, ..RouterReport::default() });
+        let series = &calls.take(FleetTime::at(Mono(0), UnixMillis(0)), None)[0].series;
+        assert_eq!((series.refused(), series.requests().count(), series.is_empty()), (7, 0, false));
+    }
+
+    #[test]
     fn a_proxy_that_may_be_off_the_network_vouches_only_for_seconds_with_requests() {
         for (requests, vouched) in [(0, vec![]), (1, vec![11])] {
             let calls = &mut Calls::default();

@@ -19,9 +19,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use futures::FutureExt;
-use http::Request;
 pub use ipnet::IpNet;
-use parking_lot::Mutex;
 use rustls::{
     ServerConfig,
     crypto::ring,
@@ -49,7 +47,7 @@ use self::{
 use crate::{
     Folder,
     gate::Gate,
-    inbound::{Caller, Terms, Upload},
+    inbound::{Caller, Terms},
     reports,
     socket::{Brittle, Waited},
     table::Table,
@@ -234,9 +232,7 @@ impl Front {
             (Visit::new(place, socket, self.table.gate.requests.clone()), Arc::new(client));
         let reader = visit.clone();
         let stream = InspectReader::new(stream, move |bytes: &[u8]| reader.note_read(bytes));
-        let waited = Mutex::new(waited);
-        let answer = |mut request: Request<Upload>, pass| {
-            waited.lock().take().map(|it| request.extensions_mut().insert(it));
+        let answer = |request, pass| {
             let begun = visit.begin(pass);
             let (front, client) = (self.clone(), client.clone());
             async move { front.answer(&client, request, begun).await }
@@ -244,7 +240,8 @@ impl Front {
         let (finish, mut is_closing) = (CancellationToken::new(), false);
         let mut connection = pin!(async {
             let heard = finish.run_until_cancelled(Caller::hear(stream)).await;
-            let Some(Ok(caller)) = heard else { return };
+            let Some(Ok(mut caller)) = heard else { return };
+            caller.waited = waited;
             visit.set_http2(caller.is_http2);
             caller.serve(&TERMS, answer, finish.cancelled()).await;
         });
