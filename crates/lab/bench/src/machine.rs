@@ -4,7 +4,6 @@ use std::{
     fs,
     net::{IpAddr, ToSocketAddrs},
     path::{self, PathBuf},
-    thread,
     time::Duration,
 };
 
@@ -19,7 +18,7 @@ use crate::{
     meter::Meter,
     programs::Programs,
     pulse::{self, Listener},
-    record::{Record, Reference, Seen, Vital},
+    record::{Record, Reference, Seen, Watched},
     rival,
     scenario::Scenario,
     trial::{Machines, Part, Policy, Role, Run, Setting},
@@ -85,6 +84,7 @@ pub(crate) struct Machine {
     pub programs: Programs,
     pub secret: Secret,
     pub clock: Clock,
+    pub key: vitals::Key,
     out: PathBuf,
 }
 
@@ -98,10 +98,9 @@ pub(crate) fn run(options: Options) -> Result<()> {
     tailbound_workloads::set_huge_pages(false)?;
     machine.clock.wait_until(Duration::from_secs(machine.run.start))?;
     if machine.run.part.policy == Policy::BatchSpeeds {
-        return machine.write(Vec::new(), machine.time_batch_work()?);
+        return machine.write(Watched::default(), machine.time_batch_work()?);
     }
-    let (run, cpus) = (machine.run.clone(), machine.cpus.clone());
-    let vitals = thread::spawn(move || vitals::sample(&run, &cpus));
+    let vitals = vitals::watch(machine.run.clone(), machine.cpus.clone(), machine.key.clone());
     let seen = match machine.role {
         Role::Host(host) => machine.be_host(host),
         Role::Client(block) => machine.be_client(block),
@@ -143,12 +142,13 @@ impl Machine {
         ensure!(Clock::now() < run.traffic_at(), "--start has passed");
         let cpus = options.cpus.map_or_else(CpuSet::allowed, Ok)?;
         let (secret, clock) = (Secret::new(options.secret), Clock::new()?);
-        Ok(Some(Self { run, part, role, address, cpus, programs, secret, clock, out }))
+        let key = vitals::Key::default();
+        Ok(Some(Self { run, part, role, address, cpus, programs, secret, clock, key, out }))
     }
 
-    fn write(&self, vitals: Vec<Vital>, seen: Seen) -> Result<()> {
+    fn write(&self, watched: Watched, seen: Seen) -> Result<()> {
         let (run, role, cpus) = (self.run.clone(), self.role, self.cpus.count());
-        let record = Record { run, role, cpus, vitals, seen };
+        let record = Record { run, role, cpus, watched, seen };
         Ok(fs::write(self.file("json"), serde_json::to_vec(&record)?)?)
     }
 
@@ -168,11 +168,12 @@ impl Machine {
         self.programs.install()?;
         let meter = Meter::start(self)?;
         pulse::send(self.address, self.part.clients[host / self.run.scenario.hosts])?;
+        let began = Some(self.run.now());
         match self.run.part.policy {
             Policy::Tailbound { .. } => cluster::host(self),
             _ => rival::host(self, host),
         }?;
-        Ok(Seen { attempts: meter.take(), ..Seen::default() })
+        Ok(Seen { attempts: meter.take(), began, ..Seen::default() })
     }
 
     fn be_client(&self, block: usize) -> Result<Seen> {

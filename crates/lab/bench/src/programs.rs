@@ -169,3 +169,18 @@ impl Programs {
 fn parse(fields: &Value) -> Result<JobSpec> {
     Ok(tailbound_jobfile::from_json(fields.to_string().as_bytes(), None)?)
 }
+
+#[test]
+fn a_promise_is_a_multiple_of_the_services_own_tail() {
+    let mut run = crate::jobs::tests::run("tailbound@1.5", crate::trial::Load::Backlog);
+    let (shop, _) = run.scenario.promised().next().unwrap();
+    run.calibration.own_p99_us = vec![2000; run.scenario.services.len()];
+    let programs = Programs { scratch: "/scratch".into(), kit: "/kit".into() };
+    let target = |run: &Run| {
+        let promise = programs.service(run, shop, 0).unwrap().template.promise.clone();
+        promise.unwrap().targets[0].latency.as_micros()
+    };
+    assert_eq!(target(&run), 3000);
+    run.scenario.services[shop].traffic.as_mut().unwrap().looser = 4.0;
+    assert_eq!(target(&run), 12_000);
+}

@@ -12,7 +12,7 @@ pub(crate) struct Record {
     pub run: Run,
     pub role: Role,
     pub cpus: usize,
-    pub vitals: Vec<Vital>,
+    pub watched: Watched,
     pub seen: Seen,
 }
 
@@ -27,13 +27,66 @@ pub(crate) struct Seen {
     pub refusals: Vec<String>,
     /// Tailbound's decisions about batch jobs and hosts.
     pub events: Vec<Event>,
+    /// When a host started its agent, or the first client began to submit the services.
+    pub began: Option<f64>,
+    /// When each of a block's services first had its declared replicas, under Tailbound.
+    pub ready: Vec<Option<f64>>,
 }
 
-/// One scored second of a machine, in hundredths of a core.
+/// Where a machine's CPU time went.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Watched {
+    pub seconds: Vec<Vital>,
+    pub tasks: Vec<Spent>,
+    /// The CPU seconds of the policy's own processes and of the benchmark, by name.
+    pub processes: BTreeMap<String, f64>,
+}
+
+/// One scored second of a machine, in CPU seconds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Vital {
-    pub busy: u64,
-    pub stolen: u64,
+    /// It includes the next five.
+    pub busy: f64,
+    pub services: f64,
+    pub batch: f64,
+    /// Tailbound's processes, or a rival's proxies.
+    pub own: f64,
+    pub benchmark: f64,
+    /// The kernel also charges these to whatever they interrupt.
+    pub interrupts: f64,
+    /// Idle, while a batch task that had a limit was not running.
+    pub throttled: f64,
+    /// Otherwise idle, while some process waited for the disk.
+    pub disk: f64,
+    /// Otherwise idle.
+    pub vacant: f64,
+    pub stolen: f64,
+}
+
+impl Vital {
+    /// To the millisecond, which keeps records short.
+    pub fn rounded(mut self) -> Self {
+        let Self { busy, services, batch, own, benchmark, .. } = &mut self;
+        let working = [busy, services, batch, own, benchmark];
+        working.into_iter().for_each(round);
+        let Self { interrupts, throttled, disk, vacant, stolen, .. } = &mut self;
+        [interrupts, throttled, disk, vacant, stolen].into_iter().for_each(round);
+        self
+    }
+}
+
+fn round(seconds: &mut f64) {
+    *seconds = (*seconds * 1e3).round() / 1e3;
+}
+
+/// What one attempt at a batch task got, in seconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Spent {
+    /// Its job and index.
+    pub task: Option<(String, usize)>,
+    pub cpu: f64,
+    /// Its part of [`Vital::throttled`].
+    pub throttled: f64,
 }
 
 /// A unit of work on a host that runs nothing else.
@@ -63,6 +116,7 @@ pub(crate) struct Served {
     pub service: usize,
     pub seconds: Vec<Second>,
     /// Over all the scored requests.
+    pub p50_us: u64,
     pub p99_us: u64,
     /// How many were ready, on average.
     pub replicas: f64,

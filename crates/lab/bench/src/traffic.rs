@@ -74,8 +74,8 @@ fn judge(machine: &Machine, block: usize, directory: &Directory) -> Result<Vec<S
             all.merge(&window);
             seconds.push(second(&window, lag, &targets));
         }
-        let (p99_us, replicas) = (micros(&all, Quantile::P99), mean(replicas.into_iter()));
-        Served { service, seconds, p99_us, replicas }
+        let [p50_us, p99_us] = [Quantile::P50, Quantile::P99].map(|it| micros(&all, it));
+        Served { service, seconds, p50_us, p99_us, replicas: mean(replicas.into_iter()) }
     };
     Ok(clients.into_iter().map(finish).collect())
 }

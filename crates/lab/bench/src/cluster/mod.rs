@@ -4,11 +4,12 @@ mod handover;
 mod nodes;
 mod operator;
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use handover::{Invitation, Meeting};
 pub(crate) use nodes::{control, host};
+use parking_lot::Mutex;
 use tailbound_client::{Client, Target};
 use tailbound_workloads::load::follow;
 use tokio::runtime::Runtime;
@@ -63,15 +64,21 @@ pub(crate) fn client(machine: &Machine, block: usize) -> Result<Seen> {
     let Session { runtime, client, .. } = session;
     let services = &machine.run.scenario.services;
     let directory = Directory::new(vec![Vec::new(); services.len()].into());
+    let firsts = Arc::new(Mutex::new(vec![None; services.len()]));
     for (index, service) in services.iter().enumerate() {
-        let directory = directory.clone();
+        let (directory, firsts) = (directory.clone(), firsts.clone());
+        let (run, declared) = (machine.run.clone(), service.replicas);
         runtime.spawn(follow(client.clone(), service.job_name(block), move |ready| {
             directory.lock()[index] = ready.iter().flat_map(|it| it.address.parse()).collect();
+            if ready.len() >= declared {
+                firsts.lock()[index].get_or_insert(run.now());
+            }
         }));
     }
     let operator = (block == 0).then(|| operator::start(machine, &runtime, &client)).transpose()?;
     let services = traffic::send(machine, block, &directory)?;
     gateways.check()?;
     let seen = operator.map(|operator| runtime.block_on(operator)).transpose()?;
-    Ok(Seen { services, ..seen.unwrap_or_default() })
+    let ready = firsts.lock().clone();
+    Ok(Seen { services, ready, ..seen.unwrap_or_default() })
 }

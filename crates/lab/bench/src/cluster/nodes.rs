@@ -20,6 +20,8 @@ const API_PORT: u16 = 7401;
 const PEER_PORT: u16 = 7402;
 const FEED_PORT: u16 = 7403;
 const RELAY_PORT: u16 = 7404;
+/// An agent makes one folder in this, and names its cgroups after it.
+const TASKS: &str = "tasks";
 
 /// The nodes of one machine.
 pub(super) struct Nodes<'a> {
@@ -56,7 +58,7 @@ pub(crate) fn host(machine: &Machine) -> Result<()> {
     let (mut nodes, session) = (Nodes::new(machine)?, Session::attend(machine)?);
     let [mut agent, mut teardown] = [nodes.command("agent")?, nodes.command("agent-teardown")?];
     for command in [&mut agent, &mut teardown] {
-        command.arg("--task-dir").arg(nodes.folder.path().join("tasks"));
+        command.arg("--task-dir").arg(nodes.folder.path().join(TASKS));
     }
     agent.args(["--relays", &session.invitation.relay, "--cpus", &machine.cpus.to_string()]);
     agent.args(["--advertise", &machine.address.to_string()]);
@@ -104,7 +106,7 @@ impl<'a> Nodes<'a> {
             _ => env::current_exe()?,
         });
         let node = verb.trim_end_matches("-teardown");
-        command.args([verb, "--name", name, "--data-dir"]);
+        command.arg0("tailbound").args([verb, "--name", name, "--data-dir"]);
         command.arg(self.folder.path().join(format!("{node}-{name}"))).process_group(0);
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(self.machine.log(node)?);
         // SAFETY: this is one system call, which neither allocates nor locks.
@@ -184,6 +186,10 @@ impl<'a> Nodes<'a> {
     fn watch(&mut self) -> Result<()> {
         while !self.machine.may_stop() {
             self.check()?;
+            for made in fs::read_dir(self.folder.path().join(TASKS)).into_iter().flatten().flatten()
+            {
+                self.machine.key.get_or_init(|| made.file_name().to_string_lossy().into_owned());
+            }
             self.machine.clock.wait_until(Clock::now() + std::time::Duration::from_millis(500))?;
         }
         Ok(())

@@ -21,7 +21,7 @@ use crate::{
 
 const RETRY: Duration = Duration::from_millis(500);
 /// These only keep the hosts' books, except that a late reservation says why a replica moves.
-const BOOKKEEPING: [&str; 5] = ["budget", "reserved", "released", "submitted", "host_joined"];
+const BOOKKEEPING: [&str; 4] = ["budget", "reserved", "released", "submitted"];
 
 pub(super) fn start(
     machine: &Machine,
@@ -46,6 +46,7 @@ pub(super) fn start(
             tokio::time::sleep(RETRY).await;
         }
         let (mut submissions, mut refusals) = (JoinSet::new(), Vec::new());
+        let began = Some(run.now());
         for spec in services {
             refusals.extend(submit(client.clone(), spec, run.zero()).await);
         }
@@ -58,7 +59,7 @@ pub(super) fn start(
         let events =
             events.inspect_err(|error| tracing::warn!("no events: {error}")).unwrap_or_default();
         refusals.extend(submissions.join_all().await.into_iter().flatten());
-        Seen { refusals, events, ..Seen::default() }
+        Seen { refusals, events, began, ..Seen::default() }
     }))
 }
 

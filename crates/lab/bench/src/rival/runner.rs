@@ -43,8 +43,8 @@ struct Runner {
 
 pub(crate) fn host(machine: &Machine, host: usize) -> Result<()> {
     let (run, cpus) = (&machine.run, Some(machine.cpus.clone()));
-    let isolation =
-        Isolation::open(&Config { key: format!("cell-{}", process::id()), cpus, link: None })?;
+    let key = machine.key.get_or_init(|| format!("cell-{}", process::id())).clone();
+    let isolation = Isolation::open(&Config { key, cpus, link: None })?;
     let mut runner =
         Runner { isolation, running: Vec::new(), log: machine.log("tasks")?, started: 0 };
     ensure!(runner.isolation.knobs().cpu_quota, "the benchmark needs writable cgroups");
@@ -60,7 +60,7 @@ pub(crate) fn host(machine: &Machine, host: usize) -> Result<()> {
     let mut buffer = [0; MAX_MESSAGE_BYTES];
     while !machine.may_stop() {
         let running = runner.reap()?;
-        recent.push_back((Instant::now(), vitals::read(&machine.cpus)?.busy as f64 / 100.0));
+        recent.push_back((Instant::now(), vitals::read(&machine.cpus)?.busy));
         recent.drain(..recent.len().saturating_sub(REPORTS_A_SECOND));
         let busy = (recent[recent.len() - 1].1 - recent[0].1)
             / recent[0].0.elapsed().as_secs_f64().max(0.1);

@@ -1,7 +1,10 @@
-//! Scores records: which runs are `void`, whether `promises` held, and what `work` was finished.
+//! Scores records: which runs are `void`, whether `promises` held, what `work` was finished, and
+//! where the `time` went.
 
 mod promises;
 mod report;
+mod table;
+mod time;
 mod verdict;
 pub(crate) mod void;
 mod work;
@@ -10,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 
-use crate::record::{self, Gathered, Record};
+use crate::record::{self, Gathered, Record, Vital};
 
 /// The flags of `lab bench score`.
 #[derive(Debug, clap::Args)]
@@ -50,7 +53,12 @@ pub(crate) fn print(folder: &Path, with_void: bool) -> Result<()> {
 }
 
 fn busy_share<'a>(machines: impl Iterator<Item = &'a Record>) -> f64 {
-    mean(machines.map(|it| mean(it.vitals.iter().map(|v| v.busy as f64)) / (100 * it.cpus) as f64))
+    share(machines, |it| it.busy)
+}
+
+/// Of the machines' CPU time.
+fn share<'a>(machines: impl Iterator<Item = &'a Record>, part: fn(&Vital) -> f64) -> f64 {
+    mean(machines.map(|it| mean(it.watched.seconds.iter().map(part)) / it.cpus as f64))
 }
 
 /// Of nothing, 0.

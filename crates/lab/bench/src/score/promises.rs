@@ -105,6 +105,14 @@ mod tests {
     }
 
     #[test]
+    fn a_quiet_service_is_pooled_to_a_thousand_requests() {
+        let mut seconds = vec![Second { count: 40, late: vec![0], ..Second::default() }; 60];
+        (seconds[3].late[0], seconds[59].late[0]) = (5, 20);
+        let pooled = Windows { count: 2, bad: 1, requests: 2400, late: 25 };
+        assert_eq!(Windows::pool(seconds.iter(), 0), pooled);
+    }
+
+    #[test]
     fn a_short_lull_is_no_recovery() {
         assert_eq!(recovery(&seconds(&[], 0), 0), Some(0));
         assert_eq!(recovery(&seconds(&[0, 1, 5, 20], 50), 0), Some(6));

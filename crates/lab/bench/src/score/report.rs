@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use super::{
     busy_share, mean,
     promises::{self, Windows},
+    table::{head, percent, row},
+    time,
     verdict::{Entry, Pools, Verdict},
     void,
     work::{KindWork, Work},
@@ -23,19 +25,21 @@ pub(super) fn print(all: &[Gathered], with_void: bool) {
     let alone = Vec::from_iter(valid().filter(|it| it.run.part.policy == Policy::Alone));
     let left = 1.0 - busy_share(alone.iter().flat_map(|run| run.hosts()));
     print_runs(all, left);
-    if alone.is_empty() {
-        return println!("\nWith no valid run of alone, nothing can be scored.");
-    }
 
     let mut policies = BTreeMap::<_, Vec<_>>::new();
     valid().for_each(|it| policies.entry(name_of(&it.run)).or_default().push(it));
     let entry =
         |(name, runs): (String, Vec<_>)| Entry { name, work: Work::of(&runs, all, left), runs };
     let entries = Vec::from_iter(policies.into_iter().map(entry));
+    if alone.is_empty() {
+        time::print(&entries, None);
+        return println!("\nWith no valid run of alone, nothing can be scored.");
+    }
     print_services(run, &entries);
     print_work(&entries, left);
     print_kinds(run, &entries);
     entries.iter().for_each(print_decisions);
+    time::print(&entries, Some(left));
     for (at, &slack) in run.setting.slacks.iter().enumerate().rev() {
         let entries = entries.iter().filter(|entry| entry.is_for(slack));
         let verdicts = Vec::from_iter(entries.map(|entry| Verdict::new(entry, &alone, at)));
@@ -50,19 +54,6 @@ fn name_of(run: &Run) -> String {
         1 => run.part.policy.to_string(),
         blocks => format!("{}:{blocks}", run.part.policy),
     }
-}
-
-fn head<'a>(columns: impl IntoIterator<Item = &'a str>) {
-    let columns = Vec::from_iter(columns);
-    println!("\n| {} |\n|---|{}", columns.join(" | "), "--:|".repeat(columns.len() - 1));
-}
-
-fn row(cells: impl IntoIterator<Item = String>) {
-    println!("| {} |", Vec::from_iter(cells).join(" | "));
-}
-
-fn percent(share: f64) -> String {
-    format!("{:.1}%", share * 100.0)
 }
 
 fn ratio(ratio: Option<f64>) -> String {

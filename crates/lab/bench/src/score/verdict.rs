@@ -24,6 +24,11 @@ impl Entry<'_> {
         }
     }
 
+    /// One list for all its runs.
+    pub fn of_runs<T>(&self, list: fn(&Gathered) -> Vec<T>) -> Vec<T> {
+        self.runs.iter().flat_map(|run| list(run)).collect()
+    }
+
     /// The CPU seconds that one block finishes in one run.
     pub fn finished(&self) -> f64 {
         let blocks: usize = self.runs.iter().map(|it| it.run.part.blocks).sum();

@@ -1,6 +1,6 @@
 //! When a run cannot be judged. Every sign is one that no policy can cause.
 
-use super::mean;
+use super::{mean, share};
 use crate::{
     record::{Gathered, Record, Second},
     trial::Policy,
@@ -53,6 +53,5 @@ pub(super) fn lagged_share(run: &Gathered) -> f64 {
 }
 
 pub(super) fn stolen_share<'a>(machines: impl Iterator<Item = &'a Record>) -> f64 {
-    let stolen = |it: &Record| mean(it.vitals.iter().map(|vital| vital.stolen as f64));
-    mean(machines.map(|it| stolen(it) / (100 * it.cpus) as f64))
+    share(machines, |it| it.stolen)
 }

@@ -45,17 +45,21 @@ pub(super) struct Work {
 
 impl Work {
     /// What is `possible` is that which `batch-alone` finished with the same seed and size, among `all`,
-    /// times `left`: the share of the CPUs that the services leave when alone.
+    /// times `left`: the share of the CPUs that the services leave when alone. Failing that size, others
+    /// are scaled.
     pub fn of(runs: &[&Gathered], all: &[Gathered], left: f64) -> Self {
         let mut work = Self::done(runs);
         for Gathered { run, .. } in runs {
-            let alone = Vec::from_iter(all.iter().filter(|Gathered { run: other, .. }| {
-                let part = &other.part;
-                (&part.policy, part.blocks, other.seed)
-                    == (&Policy::BatchAlone, run.part.blocks, run.seed)
+            let mut alone = Vec::from_iter(all.iter().filter(|Gathered { run: other, .. }| {
+                (&other.part.policy, other.seed) == (&Policy::BatchAlone, run.seed)
             }));
+            let has_its_jobs = |it: &&Gathered| it.run.part.blocks == run.part.blocks;
+            if alone.iter().any(has_its_jobs) {
+                alone.retain(has_its_jobs);
+            }
+            let blocks: usize = alone.iter().map(|it| it.run.part.blocks).sum();
             for (kind, done) in work.kinds.iter_mut().zip(Self::done(&alone).kinds) {
-                kind.possible += done.finished * left / alone.len() as f64;
+                kind.possible += done.finished * left * run.part.blocks as f64 / blocks as f64;
             }
             work.is_measured &= !alone.is_empty();
         }
@@ -91,21 +95,13 @@ impl Work {
 }
 
 /// An attempt, and its host.
-type Tried<'a> = (&'a Attempt, Role);
+pub(super) type Tried<'a> = (&'a Attempt, Role);
 
 impl KindWork {
     /// `tried` is in order of start.
     fn add(&mut self, job: &Job, tried: &[Tried], unit: &Reference, seconds: f64, deaths: &Deaths) {
-        let is_right = |attempt: &Attempt| attempt.results.iter().all(|it| *it == unit.result);
-        self.wrong += tried.iter().filter(|(attempt, _)| !is_right(attempt)).count() as u64;
-        let whole = tried.iter().filter(|(it, host)| {
-            // A result that could not leave its host does not count.
-            it.units == job.units
-                && is_right(it)
-                && it.last <= seconds
-                && !deaths.cut_off(*host, it.last)
-        });
-        let end = whole.map(|(attempt, _)| attempt.last).reduce(f64::min);
+        self.wrong += tried.iter().filter(|(attempt, _)| !is_right(attempt, unit)).count() as u64;
+        let end = end(job, tried, unit, seconds, deaths);
         if end.is_some() {
             self.finished += f64::from(job.units) * unit.cpu_seconds;
         }
@@ -132,7 +128,29 @@ impl KindWork {
     }
 }
 
-struct Deaths(Vec<Silence>);
+fn is_right(attempt: &Attempt, unit: &Reference) -> bool {
+    attempt.results.iter().all(|it| *it == unit.result)
+}
+
+/// When a task was finished, if that was within the run.
+pub(super) fn end(
+    job: &Job,
+    tried: &[Tried],
+    unit: &Reference,
+    seconds: f64,
+    deaths: &Deaths,
+) -> Option<f64> {
+    let whole = tried.iter().filter(|(it, host)| {
+        // A result that could not leave its host does not count.
+        it.units == job.units
+            && is_right(it, unit)
+            && it.last <= seconds
+            && !deaths.cut_off(*host, it.last)
+    });
+    whole.map(|(attempt, _)| attempt.last).reduce(f64::min)
+}
+
+pub(super) struct Deaths(Vec<Silence>);
 
 impl Deaths {
     /// A returning host needs a moment to hear that its tasks were replaced.
@@ -141,11 +159,11 @@ impl Deaths {
     }
 }
 
-fn deaths(run: &Gathered) -> Deaths {
+pub(super) fn deaths(run: &Gathered) -> Deaths {
     Deaths(run.all(|seen| &seen.silences).copied().collect())
 }
 
-fn attempts(run: &Gathered) -> BTreeMap<(&str, usize), Vec<Tried<'_>>> {
+pub(super) fn attempts(run: &Gathered) -> BTreeMap<(&str, usize), Vec<Tried<'_>>> {
     let mut all: Vec<Tried> =
         run.hosts().flat_map(|host| host.seen.attempts.iter().map(|it| (it, host.role))).collect();
     all.sort_by(|a, b| a.0.start.total_cmp(&b.0.start));
