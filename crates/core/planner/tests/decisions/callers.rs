@@ -346,3 +346,17 @@ fn a_silent_router_matters_while_its_host_has_a_caller_and_by_its_share() {
     let (state, reason) = heard_from(world, 5, &[]);
     assert!(state == PromiseState::Holding && !reason.contains("silent"), "{reason}");
 }
+
+#[test]
+fn refused_requests_are_demand_and_no_misses() {
+    let mut world = serving();
+    let counts = CallCounts { requests: 300, refused: 900, ..CallCounts::default() };
+    let stats = CallStats::from(Caller { id: CallerId(0), reach: Reach::Reached, counts });
+    let report = CallReport { services: [(world.job("web").id, stats)].into(), ..Default::default() };
+    for _ in 0..3 {
+        world.fleet.observe_calls(&report, world.now);
+        world.run(1);
+    }
+    let seen = world.survey().callers_of_job(world.job("web")).unwrap();
+    assert_eq!((seen.rate, seen.refused_rate, seen.missed_share()), (300.0, 900.0, 0.0));
+}
