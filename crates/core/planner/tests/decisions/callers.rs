@@ -352,7 +352,8 @@ fn refused_requests_are_demand_and_no_misses() {
     let mut world = serving();
     let counts = CallCounts { requests: 300, refused: 900, ..CallCounts::default() };
     let stats = CallStats::from(Caller { id: CallerId(0), reach: Reach::Reached, counts });
-    let report = CallReport { services: [(world.job("web").id, stats)].into(), ..Default::default() };
+    let report =
+        CallReport { services: [(world.job("web").id, stats)].into(), ..Default::default() };
     for _ in 0..3 {
         world.fleet.observe_calls(&report, world.now);
         world.run(1);
