@@ -150,7 +150,7 @@ impl<C: Copy + Ord> Group<C> {
             self.limiter.handle_sent(now, &self.targets);
             self.book((caller, at), tasks[position], now);
         }
-        let is_limiting = judged.is_some() && self.limiter.is_limiting(now, &self.targets);
+        let is_limiting = rate.is_some() && self.limiter.is_limiting(now, &self.targets);
         Advice { at, open: verdict.map(|()| open), rates: rates.map(|it| it as f32), is_limiting }
     }
 

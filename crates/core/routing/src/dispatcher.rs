@@ -21,8 +21,8 @@ use crate::{
 const QUICK_PART: u32 = 8;
 /// A caller asks while over this share of its requests are not quick.
 const SLOW_SHARE: f64 = 0.1;
-/// The weight of the newest answer in the averages.
-const NEWEST: f64 = 1.0 / 32.0;
+/// The averages are of about so many answers.
+const REMEMBERED: f64 = 32.0;
 /// A sign of trouble holds for so many requests. A quiet caller may send none for minutes.
 const ALERT_FOR: u32 = 16;
 /// The most requests a second for which one caller asks, and all of a group's callers.
@@ -96,6 +96,7 @@ pub struct Dispatcher {
     last: Mono,
     /// The mean wait in seconds, and the share of the waits that were not quick.
     usual: (f64, f64),
+    seen: f64,
     /// For how many more requests it asks after a stall, and even at some cost after lateness.
     alert: (u32, u32),
 }
@@ -149,12 +150,16 @@ impl Dispatcher {
         let Callers { are_best_effort: is_best_effort, .. } = self.callers;
         self.last = at;
         self.own.add(now, 1.0);
+        if self.limiter.is_limiting(now, &self.targets) {
+            self.alert.1 = ALERT_FOR;
+        }
         let part = self.part(now, number);
         let own_verdict = self.limiter.admit(now, &self.targets, part, is_best_effort);
         let (wait, coordinator, tasks, booked, is_own, sent) = Default::default();
         let mut turn = Turn { at, wait, coordinator, tasks, booked, own_verdict, is_own, sent };
-        let is_late = self.alert.1 > 0 || self.limiter.is_limiting(now, &self.targets);
-        let may_queue = self.alert.0 > 0 || self.usual.1 > SLOW_SHARE;
+        let is_late = self.alert.1 > 0;
+        let has_stalled = self.alert.0 > 0;
+        let may_queue = has_stalled || self.usual.1 > SLOW_SHARE;
         self.alert = (self.alert.0.saturating_sub(1), self.alert.1.saturating_sub(1));
         // With one replica there is nothing to choose.
         if !(is_late || may_queue && (self.replicas > 1 || self.rate.is_some())) {
@@ -163,7 +168,7 @@ impl Dispatcher {
         let (own, others) = (self.own.per_second(now), self.others(now, &self.groups[number]));
         turn.is_own = others.is_some_and(|[a, b]| own >= LARGE_PART * (own + a + b));
         if !turn.is_own || own_verdict.is_ok() {
-            turn.wait = self.patience(now, number, is_late);
+            turn.wait = self.patience(now, number, is_late, has_stalled);
         }
         let group = &mut self.groups[number];
         group.untold = group.untold.saturating_add(1);
@@ -222,8 +227,9 @@ impl Dispatcher {
         self.limiter.handle_end(now, &self.targets, turn.sent, outcome);
         if let Outcome::Answered(took) | Outcome::GivenUp(took) = outcome {
             let (target, (mean, slow)) = (tightest(&self.targets), &mut self.usual);
-            *mean += (took.min(target).as_secs_f64() - *mean) * NEWEST;
-            *slow += (f64::from(u8::from(took > target / QUICK_PART)) - *slow) * NEWEST;
+            self.seen = REMEMBERED.min(self.seen + 1.0);
+            *mean += (took.min(target).as_secs_f64() - *mean) / self.seen;
+            *slow += (f64::from(u8::from(took > target / QUICK_PART)) - *slow) / self.seen;
             if self.targets.iter().all(|it| took > it.latency) {
                 self.alert.1 = ALERT_FOR;
             }
@@ -251,7 +257,13 @@ impl Dispatcher {
     }
 
     /// How long to wait for a coordinator's advice, if that is worth asking for.
-    fn patience(&self, now: Mono, number: usize, is_late: bool) -> Option<Duration> {
+    fn patience(
+        &self,
+        now: Mono,
+        number: usize,
+        is_late: bool,
+        has_stalled: bool,
+    ) -> Option<Duration> {
         let (group, own) = (&self.groups[number], self.own.per_second(now));
         let others = self.others(now, group).map(|[a, b]| a + b);
         let sees_enough = others.is_some_and(|others| {
@@ -263,7 +275,9 @@ impl Dispatcher {
         let (worth, wait, silence) = match is_late {
             true => (target / 4, target / 4, target),
             false => {
-                let worth = Duration::from_secs_f64(self.usual.0 / 4.0).min(target / 16);
+                let usual =
+                    if has_stalled { target } else { Duration::from_secs_f64(self.usual.0) };
+                let worth = (usual / 4).min(target / 16);
                 (worth, worth * 2, worth * 2)
             }
         };

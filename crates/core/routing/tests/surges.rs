@@ -362,6 +362,7 @@ fn nothing_within_the_promised_rate_is_refused_however_late_the_service_is() {
     refuses_nothing("all stall", &World { stall: |_, at| at + (0.9 - at % 3.0).max(0.0), ..WORLD });
     let bursts = |at: f64| [if at % 1.0 < 0.1 { 4000.0 } else { 100.0 }, 0.0];
     refuses_nothing("bursts", &World { traffic: bursts, ..WORLD });
+    refuses_nothing("lost datagrams", &World { work: |_| 0.005, loss: 0.2, ..WORLD });
 }
 
 #[test]
@@ -448,4 +449,12 @@ fn a_service_whose_slow_requests_take_over_half_of_the_target_is_not_starved() {
         let world = World { callers, surge, work, traffic, promised: 100, length: 30.0, ..WORLD };
         answers_at_least(0.85 * CAPACITY / 5.0, "long requests", &world);
     }
+}
+
+#[test]
+fn callers_that_send_less_than_a_request_in_a_target_still_learn_of_a_surge() {
+    let (work, traffic) = (|_| 0.008, |_| [100.0, 0.0]);
+    let world =
+        World { callers: 200, surge: 10.0, work, traffic, promised: 100, length: 20.0, ..WORLD };
+    answers_at_least(0.95 * CAPACITY / 5.0, "quiet", &world);
 }

@@ -25,15 +25,19 @@ use tokio::time::{sleep_until, timeout};
 
 use crate::service::Service;
 
-pub const TARGET: Duration = Duration::from_millis(25);
+const TARGET: Duration = Duration::from_millis(25);
 /// Requests before this are not scored: connections open, and Node.js compiles its handler.
 pub const WARM_UP: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Multiplies the work of the keys that are drawn.
-pub static WORK: OnceLock<usize> = OnceLock::new();
+/// Multiply the work of the keys that are drawn, and the target.
+pub static SCALE: OnceLock<(usize, u32)> = OnceLock::new();
 /// A key that takes no work.
 pub static FREE: LazyLock<Key> = LazyLock::new(|| Key::new(0, 0));
+
+pub fn target() -> Duration {
+    TARGET * SCALE.get().map_or(1, |it| it.1)
+}
 
 pub struct Key {
     question: String,
@@ -51,8 +55,8 @@ impl Key {
         static KEYS: LazyLock<(Vec<Key>, WeightedIndex<f64>)> = LazyLock::new(|| {
             let rounds = |rank| (3 + rank % 3) * if rank % 10 == 0 { 5 } else { 1 };
             let weights = WeightedIndex::new((1..=300).map(|rank| 1.0 / f64::from(rank)));
-            let keys =
-                (1..=300).map(|rank| Key::new(rank, rounds(rank) * WORK.get().unwrap_or(&1)));
+            let keys = (1..=300)
+                .map(|rank| Key::new(rank, rounds(rank) * SCALE.get().map_or(1, |it| it.0)));
             (keys.collect(), weights.expect("they are positive"))
         });
         &KEYS.0[KEYS.1.sample(random)]
@@ -165,7 +169,7 @@ impl Record {
 }
 
 fn late(requests: &[(Duration, Option<Duration>)]) -> usize {
-    requests.iter().filter(|(_, took)| took.is_none_or(|took| took > TARGET)).count()
+    requests.iter().filter(|(_, took)| took.is_none_or(|took| took > target())).count()
 }
 
 /// Keeps `open` requests under way at each caller. Returns their latencies, in rising order.

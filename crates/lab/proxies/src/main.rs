@@ -61,6 +61,9 @@ struct Options {
     /// Multiplies the work of each request
     #[arg(long, default_value_t = 1)]
     work: usize,
+    /// Multiplies the target of 25 ms. With more work too, few CPUs can carry many callers
+    #[arg(long, default_value_t = 1)]
+    slack: u32,
     /// The length of one run
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(4..))]
     seconds: u64,
@@ -84,7 +87,7 @@ fn main() -> Result<()> {
     unsafe { unshare_unsafe(UnshareFlags::NEWNET) }.context("cannot make a network namespace")?;
     process::run(Command::new("ip").args(["link", "set", "lo", "up"]))?;
     tailbound_transport::daemon::raise_file_limit()?;
-    load::WORK.get_or_init(|| options.work);
+    load::SCALE.get_or_init(|| (options.work, options.slack));
     let machine = Machine::prepare()?;
     process::pin(&machine.clients)?;
     tokio::runtime::Runtime::new()?.block_on(async {

@@ -14,7 +14,7 @@ use tokio::{
 };
 
 use crate::{
-    load::{Caller, TARGET},
+    load::{Caller, target},
     process::Group,
     proxy::{Proxy, Running},
     service::{self, Service},
@@ -67,9 +67,9 @@ impl Rig {
     pub async fn direct(machine: &Machine, service: Service) -> Result<Self> {
         let protocol = if service == Service::Grpc { Protocol::Grpc } else { Protocol::Http };
         let (job, targets) =
-            (Some(JobId(1)), vec![Target { quantile: Quantile::P99, latency: TARGET }]);
+            (Some(JobId(1)), vec![Target { quantile: Quantile::P99, latency: target() }]);
         let mut callee =
-            Callee { protocol, target: Some(TARGET), job, targets, ..Callee::default() };
+            Callee { protocol, target: Some(target()), job, targets, ..Callee::default() };
         let mut hosts = Vec::new();
         for (number, cpu) in (1u8..).zip(&machine.replicas) {
             let address = SocketAddr::from(([127, 0, 1, number], REPLICA_PORT));
