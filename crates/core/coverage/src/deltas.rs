@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tailbound_feed::JobWindow;
 use tailbound_model::{JobId, Mono, TaskId};
 use tailbound_requests::{Records, Unknown};
-use tailbound_sketch::Source;
+use tailbound_sketch::{Series, Source};
 
 use crate::{
     Flow,
@@ -21,6 +21,16 @@ const HINDSIGHT: u64 = 30;
 const FIRST_SPAN: u64 = 120;
 /// Records that are dated further ahead of a close are from before a step back of fleet time.
 const MAX_AHEAD: u64 = 70;
+
+/// Requests of one job and fleet second that are in no delta yet.
+pub type Open = (JobId, u64, Series);
+
+/// The windows that a task of `job` adds to with these `records`.
+pub fn open_windows(job: JobId, records: &Records) -> Vec<Open> {
+    let mut deltas = Deltas::default();
+    deltas.add_series(job, records);
+    deltas.unsent.into_values().map(|it| (it.job, it.second, it.series)).collect()
+}
 
 /// What shows that all of a task's requests have been counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +110,18 @@ impl Deltas {
             let exporter = &mut self.tasks.entry(task).or_default().exporter;
             exporter.hear(piece.second, piece.spans.count(), now.since(piece.at), self.closed);
         }
+        self.add_series(job, records);
+        let counted = records.at_port.iter().chain(&records.by_span);
+        let counted = counted.map(|piece| (piece.second, piece.spans.count(), 0));
+        let unknown =
+            records.unknown.iter().map(|(&at, it)| (at, it.unseen, it.unseen + it.unsure));
+        for (second, counted, unknown) in counted.chain(unknown) {
+            let counts = self.tasks.entry(task).or_default().counts.entry(second).or_default();
+            *counts = (counts.0 + counted, counts.1 + unknown);
+        }
+    }
+
+    fn add_series(&mut self, job: JobId, records: &Records) {
         for piece in &records.by_span {
             self.window(piece.second, job).series.add_both(&piece.spans);
         }
@@ -112,14 +134,17 @@ impl Deltas {
         for (&second, Unknown { unread, unsure, unseen }) in &records.unknown {
             self.window(second, job).series.add_unread(unread + unsure + unseen);
         }
-        let counted = records.at_port.iter().chain(&records.by_span);
-        let counted = counted.map(|piece| (piece.second, piece.spans.count(), 0));
-        let unknown =
-            records.unknown.iter().map(|(&at, it)| (at, it.unseen, it.unseen + it.unsure));
-        for (second, counted, unknown) in counted.chain(unknown) {
-            let counts = self.tasks.entry(task).or_default().counts.entry(second).or_default();
-            *counts = (counts.0 + counted, counts.1 + unknown);
-        }
+    }
+
+    /// The records that no close has taken.
+    pub fn open(&self) -> Vec<Open> {
+        self.unsent.values().map(|it| (it.job, it.second, it.series.clone())).collect()
+    }
+
+    /// Adds records that another agent had not sent.
+    pub fn reopen(&mut self, open: &[Open]) {
+        open.iter()
+            .for_each(|(job, second, series)| self.window(*second, *job).series.merge(series));
     }
 
     /// The task has a new process, whose spans say nothing of those that an earlier one held.

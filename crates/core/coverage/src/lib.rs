@@ -10,6 +10,6 @@ mod deltas;
 mod exporter;
 mod reporter;
 
-pub use deltas::{Basis, Sender};
+pub use deltas::{Basis, Open, Sender, open_windows};
 pub use exporter::Flow;
 pub use reporter::Reporter;

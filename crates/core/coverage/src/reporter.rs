@@ -9,7 +9,7 @@ use tailbound_feed::{FleetTime, JobWindow};
 use tailbound_model::{JobId, Mono, TaskId, Version, WINDOW};
 use tailbound_requests::Records;
 
-use crate::{Basis, Flow, Sender, arrivals::Arrivals, breaches::Breaches, deltas::Deltas};
+use crate::{Basis, Flow, Open, Sender, arrivals::Arrivals, breaches::Breaches, deltas::Deltas};
 
 /// A longer gap between ticks means that the agent was paused, and that spans may still be waiting.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -66,6 +66,17 @@ impl Reporter {
     /// this one's first second, unseen.
     pub fn follow_another(&mut self, absence: Duration) {
         (self.whole_from, self.absence) = (self.open + 1, Some(absence));
+    }
+
+    /// The records that no close has taken.
+    pub fn open(&self) -> Vec<Open> {
+        self.deltas.open()
+    }
+
+    /// Takes what was [`Reporter::open`] when the last agent ended. It goes up with the next close, and
+    /// vouches for nothing.
+    pub fn reopen(&mut self, open: &[Open]) {
+        self.deltas.reopen(open);
     }
 
     /// A committed task has a new process, or has been adopted with one that `started` earlier.

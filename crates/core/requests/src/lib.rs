@@ -27,7 +27,7 @@ pub use derived::Calm;
 pub use filter::{Names, Patterns, Verdict, is_grpc_failure, is_http_failure};
 pub use gaps::Gaps;
 pub use intake::{Clocks, Intake, Piece};
-pub use meter::{Meter, Records, Role, Span, Status, Unknown};
+pub use meter::{Meter, Records, Role, Span, SpanRule, Status, Unknown};
 pub use port::{
     CHECK_HOP_LIMIT, Exchange, Legacy, Limits, Outcome, Ports, Segment, Sight, Traffic,
 };

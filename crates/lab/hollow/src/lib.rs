@@ -134,7 +134,7 @@ async fn host(
             uplink.digest(digest, window.end);
             uplink.sketches(Some(second), sketches);
             if second % CpuTime::INTERVAL.as_secs() == metered_at {
-                tasks.cpu_times(now).for_each(|(task, used)| uplink.cpu_time(task, used));
+                tasks.cpu_times(now).for_each(|(task, used)| uplink.cpu_time(task, (1, used)));
             }
             second += 1;
             continue;
@@ -165,7 +165,7 @@ async fn host(
 fn report(uplink: &Uplink, statuses: Vec<TaskStatus>, tasks: &mut Tasks) {
     for (task, succeeded, cpu) in tasks.attempts.drain(..) {
         uplink.attempt(succeeded, cpu);
-        uplink.cpu_time(task, cpu);
+        uplink.cpu_time(task, (1, cpu));
     }
     statuses.into_iter().for_each(|status| uplink.status(status));
 }

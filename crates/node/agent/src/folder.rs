@@ -16,6 +16,7 @@
 //! private/learned              what the next agent could not learn again at tasks' ports
 //! private/unsent/START         measurements that a server lacks, by the agent's start
 //! private/unsent.spare-N       room for them on a full disk
+//! private/stash                a link to the latest counts, which are in memory
 //! private/downloads/           the cache of what jobs `fetch`
 //! private/containers/TASK      exists until podman has removed the task's container
 //! private/keeper.{sock,lock,log}
@@ -192,6 +193,7 @@ impl Folder {
 
     /// Deletes the folder, and the default parent if no other host is left in it.
     pub fn delete(&self) -> io::Result<()> {
+        crate::stash::remove(self);
         crate::tree::remove(&self.0)?;
         if let Some(parent) = self.0.parent().filter(|parent| *parent == default_parent()) {
             let _still_in_use = fs::remove_dir(parent);
@@ -235,6 +237,10 @@ impl Folder {
 
     pub fn sessions(&self) -> PathBuf {
         self.0.join("private/sessions")
+    }
+
+    pub fn stash(&self) -> PathBuf {
+        self.0.join("private/stash")
     }
 
     pub fn counted(&self) -> PathBuf {

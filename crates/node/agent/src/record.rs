@@ -25,6 +25,9 @@ pub struct Record {
     pub ports: Option<Ports>,
     /// Names the task to the span receiver.
     pub token: Secret,
+    /// The number of the sum to which this launch's CPU time is added. See [`crate::spent::Spent::sum`].
+    #[serde(default)]
+    pub sum: u32,
 }
 
 impl Record {

@@ -31,7 +31,6 @@ use crate::{
     record::Record,
     router::Router,
     spent::Spent,
-    spent_copy::SpentCopy,
     stopping, tree,
     volumes::{Opened, Survey, Volumes},
 };
@@ -77,7 +76,6 @@ pub struct Residents {
     retention: Retention,
     volumes: Volumes,
     router: Router,
-    spent_copy: SpentCopy,
 }
 
 impl Residents {
@@ -88,7 +86,7 @@ impl Residents {
         isolation: Isolation,
         guard: Guard,
         launcher: Launcher,
-        (volumes, router, mut spent_copy): (Volumes, Router, SpentCopy),
+        (volumes, router): (Volumes, Router),
     ) -> anyhow::Result<Self> {
         [folder.tasks(), folder.all_logs()]
             .iter()
@@ -109,8 +107,7 @@ impl Residents {
             {
                 group.adopt(main.process.pid)?;
             }
-            let (own, copy) = (Spent::load(&folder.spent(task)), spent_copy.take(task));
-            let spent = std::cmp::max_by_key(copy, own, |it| it.total());
+            let spent = Spent::load(&folder.spent(task), record.sum, record.memo.attempt);
             let tenant = Tenant::new(record, group, claims);
             residents.insert(task, Tenant { spent, ..tenant });
         }
@@ -140,7 +137,6 @@ impl Residents {
             retention,
             router,
             volumes,
-            spent_copy,
         })
     }
 
@@ -218,15 +214,20 @@ impl Residents {
         self.strays.is_empty()
     }
 
-    pub fn remember(&mut self, task: TaskId, memo: Memo) -> anyhow::Result<()> {
+    /// `second` is the fleet's present one.
+    pub fn remember(&mut self, task: TaskId, memo: Memo, second: u64) -> anyhow::Result<()> {
         let resident = self.residents.entry(task).or_insert_with(|| {
             let token = Secret::new(tailbound_ingest::new_token());
             let group = self.isolation.task(launch::key(task, &memo.assignment));
-            let record = Record { memo: memo.clone(), ports: None, token };
-            let spent = self.spent_copy.take(task).renumbered();
+            let spent = Spent::default().for_next_launch(second);
+            let record = Record { memo: memo.clone(), ports: None, token, sum: spent.sum };
             Tenant { spent, ..Tenant::new(record, group, Vec::new()) }
         });
         let is_news = memo.adds_to(&resident.record.memo);
+        if memo.attempt != resident.record.memo.attempt {
+            resident.spent = resident.spent.for_next_launch(second);
+            resident.record.sum = resident.spent.sum;
+        }
         resident.record.memo = memo;
         if is_news && resident.record.ports.is_some() {
             resident.record.store(&self.folder.record(task))?;
@@ -287,22 +288,13 @@ impl Residents {
         }
     }
 
-    /// The CPU time of all of a best-effort task's launches, if it has used any. It is stored first,
+    /// A best-effort task's sum of CPU time and its number, if it has used any. It is stored first,
     /// so that it does not fall if the launch's counter is lost.
-    pub fn cpu_time(&mut self, task: TaskId) -> Option<Duration> {
+    pub fn cpu_time(&mut self, task: TaskId) -> Option<(u32, Duration)> {
         let resident = self.residents.get_mut(&task)?;
         let running = resident.watched.then(|| resident.group.cpu_time().ok()).flatten();
         resident.spend(running, &self.folder);
-        Some(resident.spent.total()).filter(|it| !it.is_zero())
-    }
-
-    /// Brings the lasting copy of those sums up to date. A batch task that has ended before its first
-    /// reading stays out, or a busy host would sync all the time.
-    pub fn copy_cpu_times(&mut self) {
-        let lasting = self.residents.iter().filter(|(task, it)| {
-            it.watched || !it.record.memo.assignment.batch || self.spent_copy.has(**task)
-        });
-        self.spent_copy.keep(lasting.map(|(task, it)| (*task, it.spent)).collect());
+        Some((resident.spent.sum.max(1), resident.spent.total())).filter(|it| !it.1.is_zero())
     }
 
     /// The slow work that [`Self::move_in`] needs the result of, if the task's volumes exist.
@@ -432,8 +424,6 @@ impl Residents {
 
     /// Call it before any task is stopped for this assignment.
     pub fn handle_assignment(&mut self, assignment: &Assignment) {
-        self.spent_copy
-            .handle_assignment(assignment.version.epoch, |it| assignment.tasks.contains_key(it));
         let running = self.volumes.is_new_epoch(assignment).then(|| {
             let used = self.residents.iter().filter_map(|(task, resident)| {
                 let volume = resident.record.memo.assignment.volume.as_ref()?;

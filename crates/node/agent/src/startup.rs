@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, fs::File, pin::pin};
 
 use anyhow::Context;
-use tailbound_guard::Guard;
+use tailbound_guard::{Guard, Stashed};
 use tailbound_isolation::{Home, Isolation, Link};
 use tailbound_lifecycle::Lifecycle;
 use tailbound_model::{HostName, Incarnation, Memory, Resources};
@@ -34,7 +34,7 @@ use crate::{
     record::Record,
     residents::Residents,
     router::{Router, Seat},
-    spent_copy::SpentCopy,
+    stash,
     supervisor::{self, Parts},
     teardown::{self, Groups},
     unsent::Spool,
@@ -62,7 +62,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             () = stop => Ok(()),
         };
         // The supervisor now stands still, so that no attempt ends after the last is saved.
-        if let Some((_, spool)) = started.get() {
+        if let Some((guard, spool)) = started.get() {
+            guard.send_attempts();
             spool.flush().await;
         }
         outcome
@@ -129,7 +130,9 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let turns = uplink::Turns::default();
     let (uplink, queries) = uplink::start(identity, options.relays.clone(), hello, turns.clone())?;
     tokio::spawn(machine.follow(uplink.clone()));
-    let spool = Spool::start(folder.unsent(), incarnation, uplink.clone())?;
+    let stash = stash::place(&folder);
+    let mut stashed = stash.as_deref().map(Stashed::read).unwrap_or_default();
+    let spool = Spool::start(folder.unsent(), incarnation, uplink.clone(), stashed.deltas.take())?;
 
     let listen = ports::span_address(otlp.port);
     let (guard, evictions) = Guard::start(tailbound_guard::Config {
@@ -140,6 +143,8 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         otlp: receiver(&options, &folder, listen),
         adopting,
         speeds: folder.speeds(),
+        stash,
+        stashed,
         ticked: Box::new(keeper::lease_renewal(&folder)?),
     })
     .with_context(|| format!("cannot receive spans on {listen}"))?;
@@ -161,7 +166,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         isolation,
         guard.clone(),
         launcher,
-        (Volumes::new(place, &cluster), router, SpentCopy::load(dir.path(), &cluster)),
+        (Volumes::new(place, &cluster), router),
     )?;
     let parts = Parts {
         folder,

@@ -229,7 +229,6 @@ impl Supervisor {
         if self.chores.is_multiple_of(CpuTime::INTERVAL.div_duration_f64(CHORE_INTERVAL) as u64) {
             self.report_cpu_times();
         }
-        self.parts.residents.copy_cpu_times();
         if self.chores.is_multiple_of(2) {
             self.keeper.send(Request::Heartbeat);
             self.parts.residents.expire_logs(clock::now());
@@ -466,7 +465,9 @@ impl Supervisor {
         let Parts { lifecycle, residents, uplink, metrics, prober, guard, folder, .. } =
             &mut self.parts;
         match action {
-            Action::Remember(memo) => residents.remember(task, *memo)?,
+            Action::Remember(memo) => {
+                residents.remember(task, *memo, uplink.clock().second(clock::now()))?;
+            }
             Action::Release { .. } => {
                 residents.ensure_watched(task, clock::now());
                 self.keeper.send(Request::Release(task));
@@ -513,7 +514,7 @@ impl Supervisor {
                         uplink.cpu_time(task, used);
                     }
                     if let Some((succeeded, cpu)) = lifecycle.batch_result(task).zip(cpu) {
-                        uplink.attempt(succeeded, cpu);
+                        guard.attempt(succeeded, cpu);
                     }
                     return Ok(true);
                 }

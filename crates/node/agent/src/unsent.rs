@@ -54,8 +54,15 @@ struct Saved {
 
 impl Spool {
     /// Hands what earlier starts left in `folder` to the uplink, and keeps the folder up to date.
-    pub fn start(folder: PathBuf, own: Incarnation, uplink: Uplink) -> io::Result<Self> {
-        let mut earlier = inherit(&folder, &uplink);
+    /// The deltas that the last start had `stashed` include all of its own that a server could lack.
+    pub fn start(
+        folder: PathBuf,
+        own: Incarnation,
+        uplink: Uplink,
+        stashed: Option<(Incarnation, Vec<Unsent>)>,
+    ) -> io::Result<Self> {
+        let last = stashed.as_ref().map(|(start, _)| folder.join(start.0.to_string()));
+        let mut earlier = inherit(&folder, &uplink, stashed);
         let (clock_path, boot) = (folder.with_file_name("clock"), fs::read(BOOT_ID).ok());
         let kept = folder::load::<(Option<Vec<u8>>, FleetTime)>(&clock_path).ok();
         // It counts from a boot.
@@ -64,6 +71,7 @@ impl Spool {
         let spool = Self { uplink, path: folder.join(own.0.to_string()), saved: Arc::default() };
         let this = spool.clone();
         let keep = move || {
+            last.iter().flat_map(|path| path.ancestors().take(3)).for_each(folder::sync_or_warn);
             loop {
                 this.save(LATE);
                 if let Some(present) = this.uplink.learned_clock()
@@ -84,8 +92,6 @@ impl Spool {
 
     /// Saves all that a server lacks, as the agent stops.
     pub async fn flush(&self) {
-        // Attempts wait for the next sketches, and no more will come.
-        self.uplink.sketches(None, Vec::new());
         let this = self.clone();
         let saved = tokio::task::spawn_blocking(move || this.save(Duration::ZERO));
         let _stuck = tokio::time::timeout(STUCK, saved).await;
@@ -96,6 +102,7 @@ impl Spool {
         let (through, length) = saved.end;
         let Some(spill) = self.uplink.spill(late, through) else { return };
         let written = write(&self.path, length, &spill);
+        let written = written.and_then(|end| sync(&self.path, &spill).map(|()| end));
         if !std::mem::replace(&mut saved.is_failing, written.is_err())
             && let Err(error) = &written
         {
@@ -138,10 +145,13 @@ fn write(path: &Path, length: u64, spill: &Spill) -> io::Result<u64> {
     } else {
         write_to(path)?;
     }
-    // For a power cut, with the names that lead to a new file.
-    let changed = path.ancestors().take(if spill.afresh { 3 } else { 1 });
-    changed.into_iter().try_for_each(|path| File::open(path)?.sync_all())?;
     Ok(end)
+}
+
+/// For a power cut, with the names that lead to a new file.
+fn sync(path: &Path, written: &Spill) -> io::Result<()> {
+    let changed = path.ancestors().take(if written.afresh { 3 } else { 1 });
+    changed.filter(|_| !written.deltas.is_empty()).try_for_each(|it| File::open(it)?.sync_all())
 }
 
 /// One for this start, and one for the next if that also finds the disk full.
@@ -185,12 +195,22 @@ fn read(path: &Path) -> Vec<Unsent> {
 }
 
 /// Returns every earlier start's file, whether or not the uplink was given it.
-fn inherit(folder: &Path, uplink: &Uplink) -> Vec<(Incarnation, PathBuf)> {
+fn inherit(
+    folder: &Path,
+    uplink: &Uplink,
+    stashed: Option<(Incarnation, Vec<Unsent>)>,
+) -> Vec<(Incarnation, PathBuf)> {
     let file = |start: u64| (Incarnation(start), folder.join(start.to_string()));
+    let last = stashed.as_ref().map(|(start, _)| *start);
+    if let Some((start, deltas)) = stashed {
+        let spill = Spill { afresh: true, deltas, through: 0 };
+        let _sent_from_memory = write(&file(start.0).1, 0, &spill);
+        uplink.inherit(start, spill.deltas);
+    }
     let mut files = Vec::from_iter(folder::numbered(folder).into_iter().map(file));
     files.sort_by_cached_key(|(_, path)| path.metadata().and_then(|it| it.modified()).ok());
     let mut bytes = 0;
-    for (start, path) in files.iter().rev() {
+    for (start, path) in files.iter().rev().filter(|(start, _)| Some(*start) != last) {
         if bytes < MAX_BYTES {
             bytes += path.metadata().map_or(0, |it| it.len());
             uplink.inherit(*start, read(path));
@@ -255,8 +275,8 @@ mod tests {
     #[tokio::test]
     async fn a_second_that_no_server_confirms_is_on_the_disk_within_three_of_its_start() {
         let (data, relay) = scratch();
-        let spool =
-            Spool::start(data.path().join("unsent"), Incarnation(1), cut_off(&relay)).unwrap();
+        let spool = Spool::start(data.path().join("unsent"), Incarnation(1), cut_off(&relay), None)
+            .unwrap();
         spool.uplink.sketches(Some(1000), vec![JobWindow::empty(JobId(1), 1000)]);
         // It was closed 1.25 s after it began. This is the earliest that its last turn can come.
         sleep(Duration::from_millis(3000 - 1250) - INTERVAL).await;
@@ -267,9 +287,10 @@ mod tests {
     #[tokio::test]
     async fn an_attempt_that_ends_after_the_last_sketches_is_kept_for_the_next_start() {
         let (data, relay) = scratch();
-        let spool =
-            Spool::start(data.path().join("unsent"), Incarnation(1), cut_off(&relay)).unwrap();
+        let spool = Spool::start(data.path().join("unsent"), Incarnation(1), cut_off(&relay), None)
+            .unwrap();
         spool.uplink.attempt(true, Duration::from_secs(1));
+        spool.uplink.sketches(None, Vec::new());
         spool.flush().await;
         // The flush may have given up on a slow disk.
         spool.save(Duration::ZERO);
@@ -294,7 +315,7 @@ mod tests {
             fs::write(data.path().join(start.0.to_string()), bytes).unwrap();
         }
         let last = cut_off(&relay);
-        inherit(data.path(), &last);
+        inherit(data.path(), &last, None);
         assert_eq!(starts.iter().filter(|start| last.is_resending(**start)).count(), 300);
     }
 
@@ -337,8 +358,9 @@ mod tests {
     async fn the_next_start_goes_on_from_fleet_time_unless_the_machine_has_rebooted() {
         let (data, relay) = scratch();
         let (fleet, file) = (FleetTime::at(Mono(0), UnixMillis(1000)), data.path().join("clock"));
-        let start =
-            |uplink| Spool::start(data.path().join("unsent"), Incarnation(1), uplink).unwrap();
+        let start = |uplink| {
+            Spool::start(data.path().join("unsent"), Incarnation(1), uplink, None).unwrap()
+        };
         let first = cut_off(&relay);
         first.resume_clock(fleet);
         start(first);

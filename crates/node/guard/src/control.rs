@@ -32,6 +32,7 @@ use crate::{
     sensors::Sensors,
     spans::clocks,
     speeds::{self, Speeds},
+    stash::Stash,
 };
 
 /// Ahead of the receiver's thread, where the agent is allowed to ask for that.
@@ -76,7 +77,7 @@ impl Control {
     pub fn new(
         (host, incarnation): (HostName, Incarnation),
         isolation: Isolation,
-        uplink: Uplink,
+        (uplink, stash): (Uplink, Stash),
         adopting: bool,
         speeds: PathBuf,
         evict: tokio::sync::mpsc::Sender<Eviction>,
@@ -87,7 +88,8 @@ impl Control {
         let handover = Handover::start(speeds.with_file_name("learned"), adopting)?;
         let now = clock::now();
         let mut controller = Controller::new(now, adopting);
-        let mut reporter = Reporter::new(host, incarnation, isolation.clone(), uplink.clone(), now);
+        let way_up = (uplink.clone(), stash);
+        let mut reporter = Reporter::new(host, incarnation, isolation.clone(), way_up, now);
         if adopting {
             reporter.windows.follow_another(handover.absence);
         }
@@ -117,6 +119,12 @@ impl Control {
             isolation,
             uplink,
         })
+    }
+
+    /// With the windows that the last agent left open.
+    pub fn reopening(mut self, windows: &[tailbound_coverage::Open]) -> Self {
+        self.reporter.windows.reopen(windows);
+        self
     }
 
     pub fn telling_of(mut self, losses: tailbound_ingest::Losses) -> Self {
@@ -206,7 +214,7 @@ impl Control {
                 std::thread::sleep(2 * Tap::DELAY);
                 let seen = |task, records: &_| self.reporter.add(task, records, false);
                 self.sensors.finish(self.uplink.clock(), seen);
-                self.reporter.send_last_spans();
+                self.reporter.send_last_spans(&self.sensors);
                 let mut legacies = self.sensors.timing.legacies();
                 legacies.append(&mut self.handover.legacies);
                 self.handover.save(legacies, Some(done));
@@ -329,7 +337,9 @@ impl Control {
             self.uplink.notice(Notice { kind: NoticeKind::Shaping, job: None, evidence });
         }
         // A window that left out a task still to be adopted would not show that it lacks its spans.
-        if !self.adopting {
+        if self.adopting {
+            self.reporter.send(Vec::new(), &self.sensors);
+        } else {
             self.renew_handover(now);
             self.reporter.close_windows(now, fleet, &mut self.controller, &mut self.sensors);
         }

@@ -18,7 +18,7 @@ use tailbound_model::{HostName, Incarnation, JobKey, Mono, Secret, TaskId, Templ
 use tailbound_transport::{clock, vital};
 use tailbound_wire::Throttle;
 
-use crate::{control::Control, spans::Spans};
+use crate::{Stashed, control::Control, spans::Spans, stash::Stash};
 
 /// Commands that may wait for the control thread, which takes them between ticks.
 const MAX_COMMANDS: usize = 4096;
@@ -45,6 +45,10 @@ pub struct Config {
     /// The file that keeps what best-effort jobs use when they are free, for the keeper and the next agent.
     /// The guard keeps `learned`, `spikes` and `spike-subjects` beside it.
     pub speeds: PathBuf,
+    /// A file in memory that keeps the latest counts through a crash, if there is a place for one.
+    pub stash: Option<PathBuf>,
+    /// What the last agent left there.
+    pub stashed: Stashed,
     /// Called on the control thread each time that it has set the limits of every task.
     pub ticked: Ticked,
 }
@@ -148,6 +152,7 @@ pub(crate) struct Published {
 pub struct Guard {
     host: HostName,
     uplink: Uplink,
+    stash: Stash,
     receiver: Arc<Receiver>,
     commands: mpsc::SyncSender<Command>,
     register: Arc<crate::register::Register>,
@@ -157,9 +162,22 @@ pub struct Guard {
 impl Guard {
     /// Starts the receiver and the control thread.
     pub fn start(config: Config) -> io::Result<(Self, tokio::sync::mpsc::Receiver<Eviction>)> {
-        let Config { host, incarnation, isolation, uplink, otlp, adopting, speeds, ticked } =
-            config;
+        let Config {
+            host,
+            incarnation,
+            isolation,
+            uplink,
+            otlp,
+            adopting,
+            speeds,
+            ticked,
+            stash,
+            stashed,
+        } = config;
         let receiver = Arc::new(Receiver::start(otlp)?);
+        receiver.recall(&stashed.exports);
+        let open = stashed.windows().to_vec();
+        let stash = Stash::new(stash, incarnation, uplink.clone(), stashed);
         let (commands, inbox) = mpsc::sync_channel(MAX_COMMANDS);
         let (evict, evictions) = tokio::sync::mpsc::channel(MAX_EVICTIONS);
         let published =
@@ -168,16 +186,16 @@ impl Guard {
         let control = Control::new(
             identity,
             isolation,
-            uplink.clone(),
+            (uplink.clone(), stash.clone()),
             adopting,
             speeds,
             evict,
             published.clone(),
         )?;
-        let control = control.telling_of(receiver.losses());
+        let control = control.reopening(&open).telling_of(receiver.losses());
         vital::thread("guard", move || control.run(&inbox, &ticked))?;
         Ok((
-            Self { host, uplink, receiver, commands, register: Arc::default(), published },
+            Self { host, uplink, stash, receiver, commands, register: Arc::default(), published },
             evictions,
         ))
     }
@@ -192,7 +210,12 @@ impl Guard {
     pub fn watch(&self, task: Watched) -> Vec<(String, String)> {
         let settings = task.settings();
         let env = self.variables(&task, &BTreeMap::new(), &[]);
-        let spans = Spans::register(&self.receiver, &task, &settings, self.register.enter(&task));
+        let spans = Spans::register(
+            (&self.receiver, self.stash.clone()),
+            &task,
+            &settings,
+            self.register.enter(&task),
+        );
         self.send(Command::Watch(task, Box::new(spans)));
         env
     }
@@ -266,6 +289,16 @@ impl Guard {
     /// Says that the host now runs this version of its assignment, and whether that freezes batch work.
     pub fn applied(&self, version: Version, freeze_batch: bool) {
         self.send(Command::Applied { version, freeze_batch });
+    }
+
+    /// Counts an attempt at a batch task that has ended, and the CPU time that it took.
+    pub fn attempt(&self, succeeded: bool, cpu: Duration) {
+        self.stash.add_attempt(succeeded, cpu);
+    }
+
+    /// Sends the attempts that wait for the next sketches, when no more of those will come.
+    pub fn send_attempts(&self) {
+        self.stash.send(vec![(None, Vec::new())], || None);
     }
 
     /// Takes no more spans, and sends up those that it has. Exporters retry the rest with the next

@@ -42,8 +42,10 @@ mod spans;
 mod speeds;
 mod spikes;
 mod standby;
+mod stash;
 mod timing;
 
 pub use handle::{Config, Eviction, Guard, Stats, Ticked, Watched};
 pub use register::Registered;
 pub use standby::stand_by;
+pub use stash::{Stashed, remove_stash};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tailbound_controller::{Controller, GRACE, Reading};
 use tailbound_coverage::{Basis, Flow, Sender};
-use tailbound_hierarchy::{FleetTime, Uplink};
+use tailbound_hierarchy::{FleetTime, JobWindow, Uplink};
 use tailbound_isolation::Isolation;
 use tailbound_model::{HostName, Incarnation, JobId, Millicores, Mono, TaskId};
 use tailbound_requests::Records;
@@ -14,6 +14,7 @@ use crate::{
     Stats,
     meters::Growth,
     sensors::{Sensors, Standing},
+    stash::Stash,
 };
 
 /// A reserved task that uses less is left out of a digest.
@@ -39,6 +40,7 @@ pub(crate) struct Reporter {
     incarnation: Incarnation,
     isolation: Isolation,
     uplink: Uplink,
+    stash: Stash,
     pub windows: tailbound_coverage::Reporter,
     findings: BTreeMap<TaskId, Finding>,
     remarks: BTreeSet<Remark>,
@@ -58,7 +60,7 @@ impl Reporter {
         host: HostName,
         incarnation: Incarnation,
         isolation: Isolation,
-        uplink: Uplink,
+        (uplink, stash): (Uplink, Stash),
         now: Mono,
     ) -> Self {
         let mut reporter = Self {
@@ -67,6 +69,7 @@ impl Reporter {
             isolation,
             windows: tailbound_coverage::Reporter::new(now, uplink.clock()),
             uplink,
+            stash,
             findings: BTreeMap::new(),
             remarks: BTreeSet::new(),
             losses: Default::default(),
@@ -135,15 +138,24 @@ impl Reporter {
             };
             standings.into_iter().map(sender).collect()
         };
-        for (second, deltas) in self.windows.close(fleet, now - GRACE, senders) {
-            self.uplink.sketches(Some(second), deltas);
-        }
+        let closed = self.windows.close(fleet, now - GRACE, senders).into_iter();
+        self.send(closed.map(|(second, windows)| (Some(second), windows)).collect(), sensors);
         self.windows.take_breaches().into_iter().for_each(|job| controller.order_floor(now, job));
     }
 
     /// Sends the records of the windows that are still open, and leaves those windows uncovered.
-    pub fn send_last_spans(&mut self) {
-        self.uplink.sketches(None, self.windows.finish());
+    pub fn send_last_spans(&mut self, sensors: &Sensors) {
+        let last = self.windows.finish();
+        self.send(vec![(None, last)], sensors);
+    }
+
+    /// Sends any `sketches`, and stashes what is left.
+    pub fn send(&self, sketches: Vec<(Option<u64>, Vec<JobWindow>)>, sensors: &Sensors) {
+        let (mut open, fleet) = (self.windows.open(), self.uplink.clock());
+        self.stash.send(sketches, || {
+            open.extend(sensors.held(fleet));
+            Some(open)
+        });
     }
 
     /// Sends the digest of the window that ended at `measured`.

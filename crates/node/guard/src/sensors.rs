@@ -7,6 +7,7 @@ use std::{
 };
 
 use tailbound_controller::Reading;
+use tailbound_coverage::{Open, open_windows};
 use tailbound_hierarchy::FleetTime;
 use tailbound_isolation::{Isolation, JobGroup, RunQueueCounter, TaskGroup, WorkerCounter};
 use tailbound_model::{JobId, Memory, Millicores, Mono, TaskId};
@@ -253,6 +254,15 @@ impl Sensors {
             let Some(service) = service else { continue };
             seen((id, group.key().job), &service.flush(clocks(fleet), traffic.remove(&id), spans));
         }
+    }
+
+    /// The requests that have been seen to end, and are in no record yet.
+    pub fn held(&self, fleet: FleetTime) -> impl Iterator<Item = Open> {
+        let of_task = move |Task { group, service, spans, .. }: &Task| {
+            let records = spans.held(fleet, service.as_ref().map(|it| &it.requests))?;
+            Some(open_windows(group.key().job, &records))
+        };
+        self.tasks.values().filter_map(of_task).flatten()
     }
 
     /// Reads everything. Each task's records are also shown to `seen`, exactly once, with whether it is busy.

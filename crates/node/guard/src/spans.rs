@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use tailbound_coverage::open_windows;
 use tailbound_hierarchy::FleetTime;
 use tailbound_ingest::{Receiver, Registration, Stats};
 use tailbound_model::SpanFilter;
-use tailbound_requests::{Clocks, Patterns, Span};
+use tailbound_requests::{Clocks, Meter, Patterns, Records, Span, SpanRule};
 use tailbound_transport::clock;
 
-use crate::Watched;
+use crate::{Watched, stash::Stash};
 
 /// The most spans that wait for a tick, which bounds the control thread's work. It is more than the
 /// largest export holds, and seconds of what the receiver takes from one task.
@@ -30,6 +31,8 @@ struct Inbox {
     waiting: Vec<Span>,
     /// Whether any have found no room since the last review.
     has_overflowed: bool,
+    /// How they count, and by what time, as of the last tick. `None` if the task is not measured.
+    rule: Option<Arc<(SpanRule, FleetTime)>>,
 }
 
 pub(crate) struct Spans {
@@ -60,7 +63,7 @@ pub(crate) struct Review {
 impl Spans {
     /// A task with no promise is registered too, so that its exports succeed and are forwarded.
     pub fn register(
-        receiver: &Receiver,
+        (receiver, stash): (&Receiver, Stash),
         task: &Watched,
         env: &BTreeMap<String, String>,
         entry: Arc<crate::Registered>,
@@ -70,13 +73,24 @@ impl Spans {
             None => SpanFilter { kinds: Vec::new(), ..SpanFilter::default() },
         };
         let inbox = Arc::<Mutex<Inbox>>::default();
-        let sink = inbox.clone();
-        let registration = receiver.register(&task.token, filter, move |spans: &[Span]| {
-            let mut inbox = sink.lock();
-            let room = spans.len().min(MAX_WAITING - inbox.waiting.len());
-            inbox.waiting.extend(&spans[..room]);
-            inbox.has_overflowed |= room < spans.len();
-        });
+        let (theirs, job) = (inbox.clone(), task.key.job);
+        let sink = move |spans: &[Span], export| {
+            let (rule, room) = {
+                let inbox = theirs.lock();
+                (inbox.rule.clone(), spans.len().min(MAX_WAITING - inbox.waiting.len()))
+            };
+            let hand_on = || {
+                let mut inbox = theirs.lock();
+                inbox.waiting.extend(&spans[..room]);
+                inbox.has_overflowed |= room < spans.len();
+            };
+            let Some((rule, fleet)) = rule.as_deref().filter(|_| room > 0) else {
+                return hand_on();
+            };
+            let records = rule.records(clocks(*fleet), spans[..room].iter());
+            stash.add_spans(export, open_windows(job, &records), hand_on);
+        };
+        let registration = receiver.register(&task.token, filter, sink);
         registration.expect_sampling(env);
         registration.belongs_to(task.key.job, task.key.committed);
         let queue = tailbound_ingest::queue_size(env);
@@ -86,6 +100,13 @@ impl Spans {
     /// The spans since the last call.
     pub fn take(&self) -> Vec<Span> {
         std::mem::take(&mut self.inbox.lock().waiting)
+    }
+
+    /// The records of all that waits, here or in the task's `meter`. Later spans are stashed by its rule.
+    pub fn held(&self, fleet: FleetTime, meter: Option<&Meter>) -> Option<Records> {
+        let mut inbox = self.inbox.lock();
+        inbox.rule = meter.map(|meter| Arc::new((meter.span_rule(), fleet)));
+        Some(meter?.held(clocks(fleet), &inbox.waiting))
     }
 
     pub fn take_callees(&self) -> Vec<(String, u16)> {

@@ -219,10 +219,10 @@ impl Uplink {
         self.shared.change(|state| state.feed.push_notice(notice));
     }
 
-    /// Reports all the CPU time of a best-effort task, from its first launch on. It goes with the next report, so
+    /// Reports all the CPU time of a best-effort task in one numbered sum. It goes with the next report, so
     /// call it before the task's last status.
-    pub fn cpu_time(&self, task: tailbound_model::TaskId, used: Duration) {
-        let time = tailbound_wire::CpuTime { task, launch: 1, micros: used.as_micros() as u64 };
+    pub fn cpu_time(&self, task: tailbound_model::TaskId, (launch, used): (u32, Duration)) {
+        let time = tailbound_wire::CpuTime { task, launch, micros: used.as_micros() as u64 };
         self.shared.state.lock().feed.push_cpu_time(time);
     }
 
@@ -250,6 +250,22 @@ impl Uplink {
     /// `windows` lists every guaranteed task; close each second once, even if it is empty.
     pub fn sketches(&self, closed: Option<u64>, windows: Vec<JobWindow>) {
         self.shared.change(|state| state.feed.push_sketches(clock::now(), closed, windows));
+    }
+
+    /// As [`Uplink::sketches`] for each. Before any can leave, `keep` gets the [`Uplink::spill`] of all that
+    /// a server could still lose. It must not wait.
+    pub fn keep_sketches(
+        &self,
+        each: Vec<(Option<u64>, Vec<JobWindow>)>,
+        saved: u64,
+        keep: impl FnOnce(Option<Spill>),
+    ) {
+        let (mut state, is_news) = (self.shared.state.lock(), !each.is_empty());
+        for (closed, windows) in each {
+            state.feed.push_sketches(clock::now(), closed, windows);
+        }
+        keep(state.feed.spill(clock::now(), Duration::ZERO, saved));
+        is_news.then(|| self.shared.changed.notify_one());
     }
 
     /// See [`HostFeed::push_calls`].

@@ -48,7 +48,7 @@ fn serve() {
     let tasks: Vec<_> = (0..=100)
         .map(|task| {
             let recorder = Arc::new(Mutex::new(Recorder::new(&[])));
-            let sink = move |spans: &[Span]| {
+            let sink = move |spans: &[Span], _| {
                 let mut recorder = recorder.lock();
                 spans.iter().for_each(|span| recorder.record(span.duration, span.has_failed()));
             };

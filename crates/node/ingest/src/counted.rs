@@ -4,11 +4,12 @@
 //! the machine ends the tasks too. A thread of its own writes them, so a busy disk delays no span.
 
 use std::{
+    collections::HashSet,
     fs::{self, File},
     io::{self, Write},
     iter,
     path::{Path, PathBuf},
-    sync::mpsc,
+    sync::{OnceLock, mpsc},
     thread,
     time::Duration,
 };
@@ -28,6 +29,7 @@ const LINGER: Duration = Duration::from_millis(200);
 pub(crate) struct Counted {
     /// Sorted.
     earlier: Vec<u64>,
+    recalled: OnceLock<HashSet<u64>>,
     writer: Mutex<Option<(mpsc::SyncSender<u64>, thread::JoinHandle<()>)>>,
 }
 
@@ -41,11 +43,18 @@ impl Counted {
         earlier.sort_unstable();
         let (writer, waiting) = mpsc::sync_channel(MAX_WAITING);
         let thread = vital::thread("counted", move || write(&path, &waiting))?;
-        Ok(Self { earlier, writer: Mutex::new(Some((writer, thread))) })
+        Ok(Self { earlier, recalled: OnceLock::new(), writer: Mutex::new(Some((writer, thread))) })
+    }
+
+    /// Adds exports that an earlier agent counted, and that may not be in the file.
+    pub fn recall(&self, exports: &[u64]) {
+        let missing = exports.iter().copied().filter(|it| !self.by_earlier_agent(*it)).collect();
+        self.recalled.get_or_init(|| missing).iter().for_each(|it| self.add(*it));
     }
 
     pub fn by_earlier_agent(&self, fingerprint: u64) -> bool {
         self.earlier.binary_search(&fingerprint).is_ok()
+            || self.recalled.get().is_some_and(|it| it.contains(&fingerprint))
     }
 
     pub fn add(&self, fingerprint: u64) {

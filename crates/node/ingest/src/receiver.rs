@@ -103,17 +103,23 @@ impl Receiver {
     }
 
     /// Accepts exports that carry `token`, until the result is dropped. `sink` gets the spans that
-    /// pass `filter`, and the SERVER spans that do not, each once, before their export is answered. It runs on the receiver's thread,
-    /// so it must not wait.
+    /// pass `filter`, and the SERVER spans that do not, each once, with their export's fingerprint and
+    /// before it is answered. It runs on the receiver's thread, so it must not wait.
     pub fn register(
         &self,
         token: &str,
         filter: SpanFilter,
-        sink: impl Fn(&[Span]) + Send + Sync + 'static,
+        sink: impl Fn(&[Span], u64) + Send + Sync + 'static,
     ) -> Registration {
         let task = Arc::new(Task::new(token, filter, Box::new(sink)));
         self.intake.tasks.write().insert(token.into(), task.clone());
         Registration { task, intake: self.intake.clone() }
+    }
+
+    /// Takes the fingerprints of exports that the last receiver's sinks had got, and that it may not have
+    /// lived to note. Call it once, before any task is registered.
+    pub fn recall(&self, exports: &[u64]) {
+        self.intake.counted.recall(exports);
     }
 
     /// Whose exports did not reach the collector.

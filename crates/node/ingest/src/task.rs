@@ -63,7 +63,7 @@ pub struct Stats {
     pub unforwarded_exports: u64,
 }
 
-pub(crate) type Sink = Box<dyn Fn(&[Span]) + Send + Sync>;
+pub(crate) type Sink = Box<dyn Fn(&[Span], u64) + Send + Sync>;
 
 pub(crate) struct Task {
     pub token: String,
@@ -186,8 +186,8 @@ impl Task {
         drop((history, stats));
         self.callees.lock().merge(&batch.callees);
         if !batch.requests.is_empty() {
+            (self.sink)(&batch.requests, fingerprint);
             counted.add(fingerprint);
-            (self.sink)(&batch.requests);
         }
         true
     }

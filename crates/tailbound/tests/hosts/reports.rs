@@ -135,6 +135,20 @@ async fn each_attempt_counts_once_with_its_cpu_time_as_finished_or_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_attempt_that_ends_just_before_its_agent_is_killed_counts_once() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    for (done, name) in (1..).zip(["first", "second", "third"]) {
+        let job = format!("name = '{name}'\ncommand = ['true']\ntasks = 1\ncpu = 0.1");
+        common::submit(&cluster, &job).await;
+        task_in(&cluster, name, TaskState::Succeeded).await;
+        cluster.kill("host-1").unwrap();
+        cluster.restart("host-1").unwrap();
+        let batch = report(&cluster, |it| it.batch.finished_tasks >= done).await.batch;
+        assert_eq!((batch.finished_tasks, batch.lost_attempts), (done, 0));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn metrics_tell_an_idle_promise_and_count_a_reserved_jobs_replicas() {
     let cluster = common::start(common::small_config(1)).await;
     common::submit(&cluster, &(FAILING.replace("0.3", "0") + common::measure())).await;

@@ -118,6 +118,21 @@ async fn an_export_that_is_retried_after_a_crash_counts_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn agents_that_are_killed_just_after_their_answers_lose_no_span_and_count_none_twice() {
+    let mut service = Service::start().await;
+    for (round, pause) in [0, 150, 0, 600, 1300].into_iter().enumerate() {
+        let export = batch(1 << round);
+        service.export(&export).await;
+        tokio::time::sleep(Duration::from_millis(pause)).await;
+        service.stop_agent(Signal::KILL).await;
+        service.cluster.restart(HOST).unwrap();
+        service.export(&export).await;
+    }
+    service.export(&batch(100)).await;
+    assert_eq!(total(&service.windows_with(131).await), 131);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_agent_that_is_stopped_sends_up_every_span_that_it_has_accepted() {
     let mut service = Service::start().await;
     service.export(&batch(1)).await;

@@ -130,7 +130,6 @@ async fn a_replica_is_charged_on_after_its_host_has_lost_its_sum_or_its_whole_ta
         while read -r _ _ _ _ _ _ _ _ _ _ _ _ _ user system _ < /proc/self/stat
         do [ $((user + system)) -ge 100 ] && exit 1; done";
     scratch.submit(&cluster, "it", script, "team = 'pay'\nclass = 'best-effort'").await;
-    let copy = cluster.node("host-1").data_dir.join("spent");
     for round in 1..=3 {
         let sleeper = async || scratch.lines("launches").get(2 * round - 1)?.parse().ok();
         let pid: u32 = eventually("the launch that sleeps", sleeper).await;
@@ -142,13 +141,6 @@ async fn a_replica_is_charged_on_after_its_host_has_lost_its_sum_or_its_whole_ta
         }
         let root = work_folder(&task).join("../..").canonicalize().unwrap();
         let own = root.join(format!("private/tasks/{}/spent", task.id));
-        eventually("the copy of the sum", async || {
-            let (copy, own) = (std::fs::read(&copy).ok()?, std::fs::read(&own).ok()?);
-            // The last bytes may be left from a longer value.
-            let sum = &own[..own.len() - 4];
-            copy.windows(sum.len()).any(|it| it == sum).then_some(())
-        })
-        .await;
         cluster.kill("host-1").unwrap();
         kill(keeper_of(&task)).await;
         kill(pid).await;

@@ -89,6 +89,18 @@ async fn an_agent_that_starts_during_a_back_off_counts_the_refusals() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn requests_that_end_just_before_their_agent_is_killed_count_once() {
+    let mut cluster = common::start(common::small_config(1)).await;
+    let address = serve(&cluster, SERVER, "ready = { tcp = true }").await;
+    assert!((0..20).all(|_| ask(&address, GET)));
+    // Long enough for the agent to read the packets, and too short for it to send their second.
+    sleep(Duration::from_millis(500)).await;
+    cluster.kill("host-1").unwrap();
+    cluster.restart("host-1").unwrap();
+    assert_eq!(counted(&cluster, "web", 20).await, (20, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_slow_starters_first_requests_count() {
     let cluster = common::start(common::small_config(1)).await;
     let address = serve(&cluster, SERVER, "env = { DELAY = '12' }").await;

@@ -22,7 +22,7 @@ const NEVER: Mono = Mono(u64::MAX);
 pub(super) struct Choice {
     pub measure: Measure,
     /// Spans count the requests that end in this stretch, and the port the others.
-    by_spans: Range<Mono>,
+    pub by_spans: Range<Mono>,
     /// Whether its ports are watched, and something has listened there.
     listens: bool,
     /// Until when spans count because the port cannot tell its requests apart.
@@ -88,10 +88,6 @@ impl Choice {
 
     pub fn is_by_spans(&self) -> bool {
         self.by_spans.end == NEVER
-    }
-
-    pub fn counts_span(&self, end: Mono) -> bool {
-        self.by_spans.contains(&end)
     }
 
     /// What a port refuses before anything listens there has no span, and counts beside the spans.

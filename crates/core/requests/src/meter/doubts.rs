@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tailbound_model::{Mono, Target};
+use tailbound_sketch::{Bounds, Spending};
 use tailbound_wire::{Caveat, Doubt};
 
 use super::Records;
@@ -174,9 +175,13 @@ impl Doubts {
     pub fn of_unknown(&self) -> Option<Doubt> {
         let everywhere: f64 = self.unknown.iter().sum();
         let open = self.misses.iter().find(|it| {
-            let (unknown, allowed) = (it.unknown + everywhere, it.allowance() * self.all);
-            let known = if it.missed <= allowed { it.missed } else { 0.0 };
-            is_over(unknown, 0.0, self.all) && known + unknown > allowed
+            let unknown = it.unknown + everywhere;
+            let leaves_open = |missed| {
+                let (known, unknown) = (it.spending(missed, self.all), it.spending(unknown, 0.0));
+                Bounds::of_target(known, unknown).kept().is_none()
+            };
+            // The controller judges the certain misses, and forgets them sooner than these counts do.
+            is_over(unknown, 0.0, self.all) && (leaves_open(it.missed) || leaves_open(0.0))
         })?;
         let mut counts = self.unknown;
         counts[0] += open.unknown;
@@ -194,6 +199,12 @@ impl Doubts {
 }
 
 impl Misses {
+    /// In thousandths, as the counts fade.
+    fn spending(&self, missed: f64, requests: f64) -> Spending {
+        let [missed, requests] = [missed, requests].map(|count| (1000.0 * count) as u64);
+        Spending { quantile: self.target.quantile, missed, requests }
+    }
+
     fn allowance(&self) -> f64 {
         1.0 - self.target.quantile.share()
     }

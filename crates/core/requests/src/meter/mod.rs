@@ -9,6 +9,7 @@ mod choice;
 mod counts;
 mod doubts;
 mod failures;
+mod held;
 mod receiving;
 mod record;
 mod regulars;
@@ -20,6 +21,7 @@ use std::{collections::BTreeMap, time::Duration};
 use choice::Choice;
 use doubts::Doubts;
 use failures::Failures;
+pub use held::SpanRule;
 use receiving::Receiving;
 use regulars::Regulars;
 use surplus::Surplus;
@@ -352,7 +354,7 @@ impl Meter {
                 && (it.end + SKEW > traffic.settled || may_be_open && it.span.has_failed())
         };
         let is_due = |it: &mut Timed| !waits || by.since(it.came) >= SPAN_PATIENCE || !is_ahead(it);
-        let (mut counted, mut others) = (Vec::new(), Vec::new());
+        let (rule, mut counted, mut others) = (self.span_rule(), Vec::new(), Vec::new());
         for timed in self.spans.extract_if(.., is_due) {
             match timed.span.role {
                 Role::Other => self.other_work = Some(now),
@@ -360,25 +362,13 @@ impl Meter {
             }
             match timed.span.role {
                 Role::LeftOut => self.surplus.add_left_out(),
-                Role::Served if !self.choice.counts_span(timed.end) => others.push(timed),
-                _ => counted.push(timed),
+                _ if rule.counts(&timed.span, timed.end) => counted.push(timed),
+                _ => others.push(timed),
             }
         }
-        records.show_a_success = counted.iter().chain(&others).any(|it| !it.span.has_failed());
-        if self.is_handler_only() {
-            let is_good = |it: &&Timed| {
-                let Span { role, status, duration, .. } = it.span;
-                role == Role::Served && status == Status::Good && duration <= self.limits.loosest
-            };
-            counted
-                .iter()
-                .filter(is_good)
-                .for_each(|it| records.unknown_at(clocks, it.end).unread += 1);
-        }
-        [records.by_span, records.other_spans] = [&counted, &others].map(|spans| {
-            self.intake.record(clocks, spans.iter().map(|it| it.span.record()));
-            self.intake.take()
-        });
+        let all = || counted.iter().chain(&others);
+        *records = rule.records_at(clocks, all().map(|it| (&it.span, it.end)));
+        records.show_a_success = all().any(|it| !it.span.has_failed());
         for Timed { span, .. } in &counted {
             self.routes
                 .recorder(span.route, &self.targets)

@@ -88,6 +88,16 @@ impl Connection {
         self.asks.inherited = Some(channel.into());
     }
 
+    /// Whether its client always has several requests in flight.
+    pub fn is_deep(&self) -> bool {
+        self.asks.order.is_deep() && !self.closed
+    }
+
+    /// It was so before a gap in the watch.
+    pub fn was_deep(&mut self) {
+        self.asks.order = if self.knocked.is_none() { Order::Deep } else { self.asks.order };
+    }
+
     pub fn is_read(&self) -> bool {
         self.protocol.is_read()
     }
@@ -114,12 +124,17 @@ impl Connection {
                 talk.lose_all()
             }
             talk.settle_unclaimed(false);
+            let is_deep = self.is_deep() && !opens_another;
             *self = Self { listed: self.listed, weight: self.weight, ..Self::new(segment, port) };
+            is_deep.then(|| self.was_deep());
         }
         let last_seen = std::mem::replace(&mut self.seen, at);
         if self.outbound {
             self.closed |= segment.finishes || segment.resets;
             return;
+        }
+        if last_seen > Mono(0) && at.since(last_seen) > port.limit && self.asks.is_empty() {
+            self.asks.order.rest();
         }
         self.asks.flow.follow(at, segment);
         self.follow_handshake(segment, at.since(last_seen), port);

@@ -169,7 +169,9 @@ impl Talk<'_> {
             } else if ask.stage >= Stage::Streaming && !ask.is_interleaved {
                 // An event stream may end at any time.
                 self.finish(0);
-            } else if ask.expects != Expects::Maybe && (ask.waits() || was_sending) {
+            } else if (ask.expects != Expects::Maybe || ask.is_interleaved)
+                && (ask.waits() || was_sending)
+            {
                 self.fail(0);
             } else {
                 self.lose(0);

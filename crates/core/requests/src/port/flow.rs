@@ -101,6 +101,8 @@ pub(super) struct Flow {
     may_have_probed: bool,
     /// When the service's latest burst began, and its bytes and packets.
     burst: (Mono, usize, usize),
+    /// Whether TCP has run out of bytes in the midst of that burst, so that the service may set its pace.
+    ran_dry: bool,
     /// Whether the client has shut its window since.
     was_shut: bool,
     /// The sequence numbers after the last bytes of the client and of the service.
@@ -196,6 +198,8 @@ impl Flow {
             }
         }
         let (began, bytes, packets) = if gap < LEAST_PAUSE { self.burst } else { (at, 0, 0) };
+        self.ran_dry |= !self.was_full && !self.was_shut && at.since(began) > BURST;
+        self.ran_dry &= gap < LEAST_PAUSE && self.uploaded == 0;
         self.burst = (began, bytes + segment.data.length, packets + 1);
         let options = if segment.client_clock.is_some() { TIMESTAMPS_BYTES } else { 0 };
         self.was_full = !segment.opens
@@ -211,7 +215,7 @@ impl Flow {
         match (gap >= LEAST_PAUSE, self.was_full) {
             (is_pause, _) if self.was_shut && (!is_pause || follows(4)) => Some(Excuse::Sure),
             (true, true) if follows(4) => Some(Excuse::Sure),
-            (false, true) if is_clocked => Some(Excuse::Sure),
+            (false, true) if is_clocked && !self.ran_dry => Some(Excuse::Sure),
             (_, true) => (gap < LONGEST_SPACING).then_some(Excuse::Possible),
             (true, false) => (self.was_limited() && follows(16)).then_some(Excuse::Possible),
             (false, false) => (self.was_limited() && follows(16)).then_some(Excuse::Brief),

@@ -245,6 +245,8 @@ pub struct Ports {
     readable: Vec<u16>,
     /// What the last agent knew of connections that have not spoken since.
     inherited: HashMap<Key, Channel>,
+    /// Those that always had several requests in flight before a gap, and have not spoken since.
+    deep: BTreeSet<Key>,
     shared: Shared,
     swept: Mono,
 }
@@ -277,6 +279,7 @@ impl Ports {
             busy: Vec::new(),
             readable: Vec::new(),
             inherited: HashMap::new(),
+            deep: BTreeSet::new(),
             shared,
             swept: Mono(0),
         }
@@ -311,6 +314,7 @@ impl Ports {
                 self.addresses.insert(ends.1);
                 let mut connection = Connection::new(segment, &self.shared);
                 self.inherited.remove(&key).into_iter().for_each(|it| connection.inherit(it));
+                (self.deep.remove(&key) && !segment.opens).then(|| connection.was_deep());
                 connection
             })
         } else if let Some(connection) = self.connections.get_mut(&ends) {
@@ -341,6 +345,7 @@ impl Ports {
     /// Some packets up to `at` were not seen. A request whose reply was lost would seem to be waiting,
     /// so all are forgotten.
     pub fn lose_packets(&mut self, at: Mono) {
+        self.deep = self.deep_keys().collect();
         self.connections.retain(|_, connection| connection.survives_loss(&mut self.shared));
         self.shared.weight = self.connections.values().map(|connection| connection.weight).sum();
         self.shared.copying.overflowed(at);

@@ -79,6 +79,12 @@ impl Call {
         self.first[side].is_whole()
     }
 
+    /// Whether `side` has gone on after its first message.
+    pub(super) fn has_more(&self, side: usize) -> bool {
+        let First { sent, prefix: [_, length @ ..] } = self.first[side];
+        sent.saturating_sub(MESSAGE_PREFIX as u32) > u32::from_be_bytes(length)
+    }
+
     pub(super) fn looks_like_grpc(&self) -> bool {
         self.grpc.unwrap_or_else(|| self.has_message(0))
     }

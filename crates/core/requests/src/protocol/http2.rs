@@ -298,7 +298,12 @@ impl Http2 {
             // A stream's client may wait for the answer to a message, or may have more to send first.
             let may_wait = !ends && ask.call.is_grpc(self.grpc) && ask.call.has_message(CLIENT);
             ask.more(at, ends || may_wait);
-            ask.expects = if may_wait { Expects::IfItGivesUp } else { Expects::Yes };
+            ask.expects = match (may_wait, ask.call.has_more(CLIENT)) {
+                (false, _) => Expects::Yes,
+                (true, false) => Expects::IfItGivesUp,
+                // It did not wait for an answer to its first, so its cancel shows nothing.
+                (true, true) => Expects::Maybe,
+            };
         }
     }
 

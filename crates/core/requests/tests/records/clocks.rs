@@ -178,6 +178,21 @@ fn a_long_or_narrow_way_is_not_the_services_time() {
 }
 
 #[test]
+fn a_reply_that_its_service_writes_slowly_is_not_put_down_to_the_way() {
+    let reply = [&b"HTTP/1.1 200 OK\r\nContent-Length: 300000\r\n\r\n"[..], &[0; 300_000]].concat();
+    let (mut wire, mut rest) = (Wire::open(), &reply[..]);
+    (wire.packet, wire.copied) = (1448, 1448);
+    wire.ask(0, GET);
+    // Nagle's algorithm lets one packet that is not full go in each round trip, here of 20 ms.
+    for at in (0..400).step_by(2) {
+        let written = rest.len().min(if at % 20 == 0 { 3000 } else { 2 * 1448 });
+        wire.clock = at;
+        wire.reply(at, rest.split_off(..written).unwrap());
+    }
+    assert_eq!(wire.requests(9999), "~");
+}
+
+#[test]
 fn without_timestamps_a_pause_may_be_the_clients_only_if_its_acknowledgement_ends_it() {
     let took =
         |at| downloading(false).acknowledge(at, false, 999).reply(400, [0; 40_000]).requests(999);

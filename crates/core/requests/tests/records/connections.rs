@@ -140,6 +140,33 @@ fn a_task_that_is_published_and_never_listens_has_refused_its_clients() {
 }
 
 #[test]
+fn a_pipeline_that_never_runs_empty_is_not_timed_too_short_after_a_gap() {
+    // Each reply takes 20 ms, and the client sends a request for each.
+    let go_on = |wire: &mut Wire, turns: std::ops::Range<u32>| {
+        let end = 20 * turns.end;
+        turns.for_each(|turn| _ = wire.ask(20 * turn, GET).reply(20 * turn + 20, OK));
+        wire.requests(end)
+    };
+    for (ahead, before, after) in [(0, "20", "20"), (3, "80", "~")] {
+        for is_restart in [true, false] {
+            let mut wire = Wire::open();
+            (0..ahead).for_each(|_| _ = wire.ask(0, GET));
+            assert!(go_on(&mut wire, 0..40).ends_with(before));
+            let legacy = wire.ports.legacy();
+            wire.ports.lose_packets(crate::wire::START);
+            if is_restart {
+                wire.ports = Wire::old().ports;
+                wire.ports.inherit(legacy);
+            }
+            assert_eq!(go_on(&mut wire, 40..80), [after; 40].join(" "));
+            (0..ahead).for_each(|_| _ = wire.reply(1601, OK));
+            wire.requests(1602);
+            assert_eq!(go_on(&mut wire, 90..92), "20 20");
+        }
+    }
+}
+
+#[test]
 fn a_refused_check_is_no_request() {
     let mut wire = Wire::old();
     wire.ports.publish(crate::wire::START);

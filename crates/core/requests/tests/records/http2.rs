@@ -58,6 +58,19 @@ fn a_call_that_is_left_open_fails_if_its_client_gives_up_on_it() {
 }
 
 #[test]
+fn a_client_that_streams_and_then_cancels_may_not_have_waited() {
+    let streamed = || {
+        let mut wire = called(0);
+        wire.ask(10, frame(0, 0, 1, &message(3)));
+        wire
+    };
+    let (cancel, end) = (frame(3, 0, 1, &[0, 0, 0, 8]), frame(0, 1, 1, b""));
+    assert_eq!(streamed().ask(1000, &cancel).requests(2000), "~");
+    assert_eq!(streamed().ask(20, end).ask(1020, &cancel).requests(2000), "1000?");
+    assert_eq!(streamed().flag(12, true, crate::wire::RST).requests(2000), "2!");
+}
+
+#[test]
 fn a_wait_for_room_is_the_time_of_the_side_that_gives_it() {
     let room = [frame(8, 0, 0, &[0, 1, 0, 0]), frame(8, 0, 1, &[0, 1, 0, 0])].concat();
     let window = frame(0, 0, 1, &[9; 13_107]).repeat(5);

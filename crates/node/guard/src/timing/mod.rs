@@ -403,11 +403,17 @@ impl Timing {
 
     /// What the next agent should know of each task's ports.
     pub fn legacies(&self) -> Legacies {
-        self.0.state.lock().tasks.iter().map(|(&id, it)| (id, it.connections.legacy())).collect()
+        let legacy = |(&id, watch): (&TaskId, &Watch)| {
+            let mut legacy = watch.connections.legacy();
+            legacy.listening.clone_from(&watch.listening);
+            (id, legacy)
+        };
+        self.0.state.lock().tasks.iter().map(legacy).collect()
     }
 
     /// Takes what the last agent knew of a watched task's.
     pub fn inherit(&self, task: TaskId, legacy: Legacy) {
+        self.listens(task, &legacy.listening);
         if let Some(watch) = self.0.state.lock().tasks.get_mut(&task) {
             watch.connections.inherit(legacy);
         }

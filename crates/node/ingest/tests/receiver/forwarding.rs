@@ -222,7 +222,7 @@ async fn spans_that_an_earlier_agent_counted_and_could_not_keep_are_forwarded_wh
 
     let (forward, port) = forward_to("100%").await;
     let (next, _collector) = (start_in(folder.path(), forward, |_| false), collect(port));
-    let registration = next.register(&task.token, SpanFilter::default(), |_| ());
+    let registration = next.register(&task.token, SpanFilter::default(), |_, _| ());
     let task = Task { url: format!("http://{}", next.address()), registration, ..task };
     assert_eq!(task.status("traces", PROTOBUF, body.clone()).await, 200);
     eventually(|| task.registration.stats().forwarded_exports == 1).await;

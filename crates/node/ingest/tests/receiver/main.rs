@@ -41,7 +41,7 @@ impl Task {
     fn new(receiver: &Receiver) -> Self {
         let (token, spans) = (new_token(), Arc::<Mutex<Vec<Span>>>::default());
         let sink = spans.clone();
-        let sink = move |batch: &[Span]| sink.lock().extend(batch);
+        let sink = move |batch: &[Span], _| sink.lock().extend(batch);
         Self {
             url: format!("http://{}", receiver.address()),
             http: tailbound_transport::https::client(None).unwrap().build().unwrap(),
