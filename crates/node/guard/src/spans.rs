@@ -90,7 +90,9 @@ impl Spans {
             let records = rule.records(clocks(*fleet), spans[..room].iter());
             stash.add_spans(export, open_windows(job, &records), hand_on);
         };
-        let registration = receiver.register(&task.token, filter, sink);
+        // Spans that count cannot be stashed, and so acknowledged, before the first tick has given a rule.
+        let registration = receiver.register_held(&task.token, filter, sink);
+        task.template.promise.is_none().then(|| registration.release());
         registration.expect_sampling(env);
         registration.belongs_to(task.key.job, task.key.committed);
         let queue = tailbound_ingest::queue_size(env);
@@ -106,6 +108,7 @@ impl Spans {
     pub fn held(&self, fleet: FleetTime, meter: Option<&Meter>) -> Option<Records> {
         let mut inbox = self.inbox.lock();
         inbox.rule = meter.map(|meter| Arc::new((meter.span_rule(), fleet)));
+        self.registration.release();
         Some(meter?.held(clocks(fleet), &inbox.waiting))
     }
 

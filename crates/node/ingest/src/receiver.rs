@@ -111,7 +111,20 @@ impl Receiver {
         filter: SpanFilter,
         sink: impl Fn(&[Span], u64) + Send + Sync + 'static,
     ) -> Registration {
+        let registration = self.register_held(token, filter, sink);
+        registration.release();
+        registration
+    }
+
+    /// The same, but exports get no answer until [`Registration::release`].
+    pub fn register_held(
+        &self,
+        token: &str,
+        filter: SpanFilter,
+        sink: impl Fn(&[Span], u64) + Send + Sync + 'static,
+    ) -> Registration {
         let task = Arc::new(Task::new(token, filter, Box::new(sink)));
+        task.is_held.send_replace(true);
         self.intake.tasks.write().insert(token.into(), task.clone());
         Registration { task, intake: self.intake.clone() }
     }
@@ -164,6 +177,11 @@ pub struct Registration {
 }
 
 impl Registration {
+    /// Lets its exports through to its sink.
+    pub fn release(&self) {
+        self.task.is_held.send_if_modified(std::mem::take);
+    }
+
     /// Names the job that its lost exports count against, and the class whose connections it shares.
     pub fn belongs_to(&self, job: JobId, is_committed: bool) {
         self.task.owner.get_or_init(|| (job, is_committed));
@@ -194,6 +212,7 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
+        self.release();
         let mut tasks = self.intake.tasks.write();
         // The token may have been registered again since.
         if tasks.get(&self.task.token).is_some_and(|task| Arc::ptr_eq(task, &self.task)) {

@@ -75,6 +75,8 @@ pub(crate) struct Task {
     pub owner: OnceLock<(JobId, bool)>,
     pub waiting_bytes: Held,
     pub forwarding_bytes: Held,
+    /// Whether its exports wait until its sink is ready for them.
+    pub is_held: tokio::sync::watch::Sender<bool>,
     sink: Sink,
     history: Mutex<History>,
     /// When the CPU time that the task has used will have been earned. Its exports queue here.
@@ -117,6 +119,7 @@ impl Task {
             owner: OnceLock::new(),
             waiting_bytes: Held::default(),
             forwarding_bytes: Held::default(),
+            is_held: Default::default(),
             sink,
             history: Mutex::default(),
             paid_up: tokio::sync::Mutex::default(),
@@ -138,6 +141,9 @@ impl Task {
     /// Runs `work` when it is this task's turn. However many connections a task opens, it has one
     /// export at a time among the runnable ones, and it waits once it is over its share of CPU.
     pub async fn in_turn<T>(&self, work: impl FnOnce() -> T) -> T {
+        if *self.is_held.borrow() {
+            _ = self.is_held.subscribe().wait_for(|is_held| !is_held).await;
+        }
         let mut paid_up = self.paid_up.lock().await;
         let early = paid_up.since(clock::now() + CPU_BURST);
         if !early.is_zero() {

@@ -366,7 +366,8 @@ impl Reading {
         started: &BTreeMap<JobId, Vec<u64>>,
         shelf: &impl Shelf,
     ) -> Account {
-        let end = range.end.min(self.settled + 1).max(range.start);
+        // A task that has had no request vouches for a second just after that has settled.
+        let end = range.end.min(self.settled).max(range.start);
         let walk = Walk { shelf, range, step: u64::MAX, job: None };
         let (mut jobs, mut attempts) = (BTreeMap::new(), Attempts::default());
         // The period begins with any job's first cell, so that a job which was silent then lacks coverage.

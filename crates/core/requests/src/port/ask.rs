@@ -105,6 +105,8 @@ pub(crate) struct Ask {
     pub(super) stage: Stage,
     /// Whether its client closed its side within the target, and so may have left.
     pub(super) left: bool,
+    /// Whether its reply had begun by then. A client may want no more than the status.
+    pub(super) had_begun: bool,
     /// Whether its reply may have to wait for the client: it is large, or TCP seems to hold more of it.
     pub(super) filled: bool,
     /// Since when it is seen to have no more room in HTTP/2.

@@ -219,7 +219,7 @@ impl Talk<'_> {
         } else if is_answered && ending.took <= self.port.limit && !ask.may_be_excluded {
             ask.stage = Stage::Streaming;
         }
-        if ask.left {
+        if ask.left && !(ask.had_begun && is_good) {
             self.asks.unclaimed.push(ending);
         } else {
             self.port.half_closers.are_others_served |= is_good;

@@ -69,6 +69,9 @@ impl Talk<'_> {
             ask.record.outcome = Outcome::Unanswered;
         } else if ask.expects == Expects::No {
             return self.pass_over(place);
+        } else if !ask.left && ask.record.outcome == Outcome::Failed {
+            // It has been told of an error, and need not read the rest.
+            self.cut_short(place);
         } else if !ask.left && (ask.cut_short || ask.is_held_back(&self.asks.flow)) {
             self.cut_short(place);
         } else if !ask.left && may_be_late {
@@ -125,7 +128,9 @@ impl Talk<'_> {
                 self.asks.queue[place].stage = Stage::Counted;
             } else {
                 let is_in_time = !ask.waits() || ask.ending(self.at).took <= self.port.tightest;
-                ask.left = is_in_time && !ask.may_be_over() && !ask.cut_short;
+                let has_failed = ask.record.outcome == Outcome::Failed;
+                ask.left = is_in_time && !ask.may_be_over() && !ask.cut_short && !has_failed;
+                ask.had_begun = ask.replied.is_some();
             }
         }
     }

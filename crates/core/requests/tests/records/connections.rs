@@ -58,6 +58,20 @@ fn a_client_that_leaves_counts_only_after_the_target() {
 }
 
 #[test]
+fn a_client_that_leaves_once_it_has_the_status_has_had_its_answer() {
+    let told = |status: &str| {
+        let mut wire = Wire::open();
+        wire.ask(0, GET).reply(2, OK[..38].replace("200", status));
+        wire
+    };
+    let closes = |status, rest| {
+        told(status).flag(3, false, FIN).reply(rest, "ok").flag(rest, false, RST).requests(900)
+    };
+    assert_eq!([closes("200", 4), closes("500", 4), closes("200", 400)], ["4", "4!", ""]);
+    assert_eq!(["200", "500"].map(|it| told(it).flag(3, false, RST).requests(900)), ["", "2!"]);
+}
+
+#[test]
 fn an_overdue_request_is_told_of_at_once_and_counted_once() {
     let mut wire = Wire::open();
     wire.ask(0, GET);
