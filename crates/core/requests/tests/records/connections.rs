@@ -67,7 +67,7 @@ fn a_client_that_leaves_once_it_has_the_status_has_had_its_answer() {
     let closes = |status, rest| {
         told(status).flag(3, false, FIN).reply(rest, "ok").flag(rest, false, RST).requests(900)
     };
-    assert_eq!([closes("200", 4), closes("500", 4), closes("200", 400)], ["4", "4!", ""]);
+    assert_eq!([closes("200", 4), closes("500", 4), closes("200", 400)], ["4", "4!", "~"]);
     assert_eq!(["200", "500"].map(|it| told(it).flag(3, false, RST).requests(900)), ["", "2!"]);
 }
 
