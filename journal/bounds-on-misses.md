@@ -9,8 +9,8 @@ eight qualified verdicts, such as `kept where measured`, hinted at the rest. The
 
 ## The design
 
-`sketch/src/bounds.rs` gives the least and the most misses from what the hosts and the callers saw. The report, `status`, the dashboard and the metrics show its result, and the callers' part of the live
-state uses it too. Each proxy names itself and its jobs in its report every second, so that silence differs from idleness.
+`sketch/src/bounds.rs` gives the least and the most misses from what the hosts and the callers saw. The report, `status`, the dashboard and the metrics show its result, and so does the live
+state, for the callers and on each host (`requests/src/meter/doubts.rs`). Each proxy names itself and its jobs in its report every second, so that silence differs from idleness.
 
 ## How many requests came in a gap
 
@@ -55,22 +55,36 @@ Single runs of a debug build, on four shared CPUs:
 - Each proxy sends its name and its jobs' numbers every second, and judging a job looks up each of its proxies.
 - On a connection that is older than the agent, a PostgreSQL timeout that coincides with any cancel is unknown, and so is a gRPC timeout within the target.
 
-## What packets cannot settle
+## What no host can settle
 
-| Bug | The two cases that look the same | What is counted |
+A request is good or missed only if one source saw all of it. Each row has two cases that give a host the same input, so no rule can be right for both.
+
+| Bug | The two cases | What is counted |
 |---|---|---|
-| LIM-4 | On an old connection, a client with one request in flight and one with several, if each sends its next at once | The time to the next reply. Calling it unknown would leave every busy pool unmeasured after an agent's restart |
-| FIG-21 | A gRPC client that waits for an answer and one that pauses, before each cancels | A failure, which is never falsely good |
-| RFG-2 | A service that writes full packets slowly and a narrow link, while acknowledgements keep coming | The link's time. Calling it unknown would leave a file server unmeasured for its slow clients |
-| STR-7 | A request that was lost on its way and one that was never sent | Nothing, unless a proxy sent it |
+| LIM-3 | In an unknown protocol, a reply that pauses and one that has ended before the service's next message | Unknown. Only the quantiles take the shorter time |
+| LIM-4 | After a gap, a client with one request in flight and one with several, if each sends one for each reply | The watch before the gap tells them apart, and a pipeline that never ran empty is unknown until it rests. A client that changes within the gap is timed to the next reply. Calling every old connection unknown would leave every busy pool unmeasured |
+| FIG-21 | A gRPC client that waits for an answer and one that pauses, before each cancels | A second message shows that it did not wait, and the call is unknown. After only one it is a failure, which is never falsely good, and lets a hung service be `broken` |
+| FIG-23 | On an old connection of an unknown protocol, a request that hangs and a message that needs no answer | Unknown |
+| RFG-2 | A service that writes full packets slowly and a narrow link, while acknowledgements keep coming | A packet that is not full shows that TCP ran dry, and the rest of that burst is unknown. A corked socket sends none, and gets the link's excuse. Calling all unknown would leave a file server unmeasured for its slow clients |
+| USE-1 | A SERVER span whose missing parent is a request, and one whose parent is the program's whole run | It counts at once until the task has been seen to nest spans. That adds a few good requests, and hides no miss |
+| UCL-1 | The span of a hedge and that of a first copy, since a span has no headers | Both, which can only add misses. Marking the trace context would change what the service and its callees see |
+| K9 | A packet that waited for the kernel and one that came later, where the kernel's threads are hidden | From the kernel's stamp |
+| CON-10, RFI-2 | A connection or refusal at a redirected port and one at another program's, if the kernel shows no record of it | Nothing. A task with no other requests is `unmeasured` |
+| STR-7 | A request that was lost on its way and one that was never sent | Nothing, unless a proxy sent it. Lost replies make the host sick |
 
-The matching in `requests/src/meter/failures.rs` stays. Without it a service under TLS could never be `broken` by the errors in its spans.
+The matching in `requests/src/meter/failures.rs` stays. It pairs no requests: it records the larger of two sources' totals, and leaves the rest of their sum unknown.
+Without it a service under TLS could never be `broken` or rolled back by the errors in its spans, and each error of a plain one would be a miss and an unknown request at once.
+
+## Clients that read only the status
+
+Hosts once counted 769 of a client's 790 requests to Python's `http.server`. That server writes headers and body separately, and a client that closes in between was taken for one that gave up.
+This also hid errors: a 500 whose body came after the close counted for nothing. Such a request now counts if its status was an error, or if its whole reply left in time.
 
 ## What another model found
 
-It tried the mechanism on real processes. The first is fixed, and the others are open.
+It tried the mechanism on real processes. The first two are fixed, and the last is open.
 
 - **A gateway that is off the network vouched for its seconds afterwards.** Its link was down for 7 s, and 203 of 591 requests failed. Meanwhile the promise was `at_risk` and `unknown`. Then the gateway delivered those seconds as idle and covered, and `report` said `kept` with no misses.
   A gateway now does not vouch for a second in which it had neither a relay nor a request. So an idle gateway lowers the callers' coverage while its relays are down.
-- **A report flickers to `unknown` in a deploy.** `account` ends at `settled + 1`, before a starting or ending task has vouched for that second. One task-second, doubled, is over 1% of a minute. No lasting gap was seen in 17 jobs.
+- **A report flickered to `unknown` in a deploy.** A task that has had no request vouches for a second 3.3 s after its end, and a report could end 3.0 s ago. It now ends a second earlier.
 - **A flood makes requests late unseen.** Under slow uploads, up to 19% of a second's requests were late while the promise was `kept`. The accept queue is suspected, and was not traced.

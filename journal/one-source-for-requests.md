@@ -53,3 +53,32 @@ So a target of a few milliseconds may be `unmeasured` on a host that is as busy.
 
 The kernel announces every closed TCP socket of the namespace while an agent subscribes. For 20,000 loopback connections, its worker took 4 to 5 µs for each, beside 50 to 60 µs for the connection itself.
 Other work made the runs without a subscriber too noisy to subtract. The agent's own CPU was not measured again.
+
+## Agreement with a client
+
+This test compares Tailbound's counts with those of an open-loop client:
+
+```sh
+cargo test -p tailbound --features peers --test peers whole_matrix -- --ignored --nocapture
+```
+
+It runs unchanged servers, with and without TLS: gunicorn, Node.js, a JVM, Go over HTTP/1.1 and gRPC, nginx, Redis, memcached and PostgreSQL. Each server is healthy, failing, queueing, stalled and overloaded for 12 s.
+A case agrees if Tailbound's share of late or failed requests is within 0.2 percentage points, or a fifth, of the client's. The table is from one run of a debug build on three cores of a busy machine.
+
+| Traffic | Cases | Agree | Tailbound says that it cannot know | `holding` 5 s into a breach |
+|---|--:|--:|--:|--:|
+| Without TLS | 55 | 55 | 0 | 0 |
+| TLS with spans | 10 | 9 | 1 | 0 |
+| TLS without spans | 45 | 33 | 12 | 0 |
+
+Of the thirteen cases that Tailbound cannot judge, nine are errors inside TLS, and four are gRPC over TLS. The last column is a weak test, since most servers were still on `probation` at the test's low rate.
+
+## What it costs
+
+`cargo bench -p tailbound --bench requests` sends 100,000 HTTP requests a second through three stacked devices, beside 400,000 idle sockets. These are the
+median and range of three runs of [the second release](../docs/performance.md#the-measured-build) on each of two AMD EPYC virtual machines. Each run counted all of its million requests.
+
+| Machine | The agent, in cores | The kernel, in the service's own time | Both | The agent's memory |
+|---|---|---|---|---|
+| 32 cores, lightly used | 0.14 (0.13-0.15) | 0.32 (0.21-0.38) | 0.47 (0.35-0.51) | 86-92 MiB |
+| 8 slower cores | 0.20 (0.19-0.22) | 0.35 (0.34-0.57) | 0.55 (0.53-0.79) | 84-86 MiB |

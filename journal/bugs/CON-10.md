@@ -23,3 +23,5 @@ The script in `tests/known-bugs` uses a zone: 50 requests failed, and Tailbound 
 ## Since [one source](../one-source-for-requests.md) counts requests
 
 Fixed. The kernel announces each closed socket, and the open ones are listed every 2 s. One that has had data which the tap did not see counts as an unknown request for each packet. Test: `requests_that_reach_a_task_past_the_tap_are_unknown` in `crates/tailbound/tests/peers/tap.rs`. Without `CAP_NET_ADMIN` there are no announcements, so brief connections are found only by their spans.
+
+**The rest** is [a limit, with its proof](../bounds-on-misses.md#what-no-host-can-settle).

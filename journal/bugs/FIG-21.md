@@ -18,6 +18,4 @@ The last section has its present state. The scripts and tests that the others na
 
 The limit cannot be fixed: a client that waits for an answer and one that pauses send the same frames before they cancel. Both count as failed, which is never falsely good. Calling both unknown would stop a hung service from being `broken`.
 
-## Still open
-
-The [known issues](../../docs/known-issues.md) list what is left.
+**A client that sends a second message** is now unknown: `http2::a_client_that_streams_and_then_cancels_may_not_have_waited`. The rest is [a limit, with its proof](../bounds-on-misses.md#what-no-host-can-settle).

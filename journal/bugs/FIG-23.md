@@ -12,4 +12,4 @@
 
 **Cost and limits.** A service of an unknown protocol that hangs across an agent's restart is seen to fail only on new connections.
 
-**State: the remainder is open,** judged by reading. No later record closes what is left. It is in the [known issues](../../docs/known-issues.md).
+**The rest** is [a limit, with its proof](../bounds-on-misses.md#what-no-host-can-settle).

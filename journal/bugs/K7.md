@@ -26,4 +26,4 @@ A task that is adopted after it has closed its listener is not timed for its las
 
 ## State
 
-**The remainder is open,** judged by reading. No later record closes what is left. It is in the [known issues](../../docs/known-issues.md).
+Fixed. The next agent is told on which ports the task has listened: `watching::requests_to_a_task_that_has_closed_its_listener_count_under_the_next_agent`.

@@ -42,3 +42,5 @@ A quarter of those late requests still count as good, probably as their connecti
 ## Since [one source](../one-source-for-requests.md) counts requests
 
 The wait cannot be timed: a packet has no stamp before the kernel takes it, and a client need not send timestamps. So the receiving threads' wait in each tick is added to the greatest duration of every request from another machine in that tick. In the script, 4,988 of 5,000 are unknown where the client had 2,573 late. Test: `meter::a_request_from_another_machine_is_not_good_if_the_hosts_wait_to_receive_could_make_it_late` in `crates/core/requests/tests/records/`. A container that hides the kernel's threads still sees no wait.
+
+**The rest** is [a limit, with its proof](../bounds-on-misses.md#what-no-host-can-settle).

@@ -3,10 +3,8 @@
 **Found by** a model, which read the manual and the journal.
 
 **How it shows.** An agent that crashes loses the counts of up to 3 s of requests, including spans that it had acknowledged. It also loses the record of batch attempts that ended in that time.
-[The guarantees](../../docs/guarantees.md) state this limit. It is what [MNT-7](MNT-7.md) left.
+It is what [MNT-7](MNT-7.md) left.
 
 **Cause.** Counts and attempts are only in the agent's memory until it sends them to the servers, or writes them to its task folder.
 
-**Open.** No fix has been tried yet.
-
-**Expected failure.** `tests/known-bugs/moves/lim-1-crash-loses-the-last-requests.py` shows a part of what is open.
+**Fixed** by [the stash](../counts-through-a-crash.md). The tests are `watching::requests_that_end_just_before_their_agent_is_killed_count_once` and `spans::agents_that_are_killed_just_after_their_answers_lose_no_span_and_count_none_twice`.

@@ -4,4 +4,4 @@
 
 **How it showed.** A connection had requests in flight when the agent began to watch it, so replies were matched with later requests.
 
-**State: a stated limit,** judged by reading. [Timing](../../docs/timing.md#unknown-requests) now calls such requests unknown. Its limits have the case that is left: a client that always has several in flight, and sends one for each reply.
+**Fixed** by remembering such connections over a gap: `connections::a_pipeline_that_never_runs_empty_is_not_timed_too_short_after_a_gap`. The rest is [a limit, with its proof](../bounds-on-misses.md#what-no-host-can-settle).

@@ -10,6 +10,4 @@
 
 **Test.** `an_attempt_that_ends_after_the_last_sketches_is_kept_for_the_next_start`, which failed without the fix.
 
-**Left.** An agent that crashes loses the attempts that it had neither sent nor written, which are those of its last 3 s at most.
-
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**A crash** lost the attempts of its last 3 s, until [the stash](../counts-through-a-crash.md) kept them. The test is `reports::an_attempt_that_ends_just_before_its_agent_is_killed_counts_once`.

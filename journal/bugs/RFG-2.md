@@ -12,4 +12,4 @@
 
 **Cost and limits.** A large reply's own time on an idle link counts only for its first 10 ms. A full packet is known by the handshake's size, or by Ethernet's on a connection that is older than the agent.
 
-**State: the remainder counts as open,** judged by reading. A gap that may be TCP's now lies between the bounds ([RFG-3](RFG-3.md)), which may have closed it. No test was found that shows so. It is in the [known issues](../../docs/known-issues.md).
+**A slow writer** is now unknown: `clocks::a_reply_that_its_service_writes_slowly_is_not_put_down_to_the_way`. The rest is [a limit, with its proof](../bounds-on-misses.md#what-no-host-can-settle).

@@ -13,4 +13,4 @@
 **Cost and limits.** Tasks that share the port get each other's refusals as unknown, and so does a task whose rule was removed. A rule that has never had an accepted connection is not found,
 and refusals at an address that is not this machine's are not counted.
 
-**State: the remainder is open,** judged by reading. No later record closes what is left. It is in the [known issues](../../docs/known-issues.md).
+**The rest** is [a limit, with its proof](../bounds-on-misses.md#what-no-host-can-settle).

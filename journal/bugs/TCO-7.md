@@ -23,4 +23,4 @@ Each reading is now stored before it is reported, which is one small write a min
 The copy counts only in the same cluster and epoch, since others reuse task ids. It costs a synced write a minute, and one when a best-effort replica, or a batch task that is in the copy, ends.
 The tests are `teams::a_replica_is_charged_on_after_its_host_has_lost_its_sum_or_its_whole_task_folder` and the one in `spent_copy.rs`.
 
-**Left.** A report does not wait for the copy, so a power cut within about half a second of a reading loses that reading's charge. The whole sum is still lost if both folders are emptied, or if the task folder is emptied and the cluster restored.
+**The copy is gone.** The sum was still lost with both folders. A task that may have lost its sum now [begins another](../counts-through-a-crash.md#cpu-time), and the same test passes with no copy.

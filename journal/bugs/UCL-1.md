@@ -12,4 +12,4 @@
 
 **Cost.** Replicas see one more header. Where spans count the requests, a hedge's span still counts. A first copy that loses after every target is one miss, but shows as failed and not as late.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**The rest** is [a limit, with its proof](../bounds-on-misses.md#what-no-host-can-settle).

@@ -36,6 +36,4 @@ The first few may count twice if no later request is as quick as their inner spa
 
 Where the port counts, spans add no requests, so none counts twice. Where spans count, an SDK that does not say whether a parent is remote is now treated like the others once its task has nested any spans, except that its inner span counts at once (`an_inner_span_whose_parent_may_be_remote_stands_for_its_outer_one` in `crates/node/ingest/src/batch.rs`). The first few cannot be fixed. Nothing in an inner span says whether its parent is a SERVER span that is still to come, or the program's whole run, which never comes. Holding it back would delay every such service's verdicts by 10 s, past the throttle's 5 s. The error is one extra good request for each that is in flight when nesting is first seen, and no miss is hidden.
 
-## Still open
-
-The [known issues](../../docs/known-issues.md) list what is left.
+**The rest** is [a limit, with its proof](../bounds-on-misses.md#what-no-host-can-settle).

@@ -101,6 +101,35 @@ async fn requests_that_end_just_before_their_agent_is_killed_count_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn requests_to_a_task_that_has_closed_its_listener_count_under_the_next_agent() {
+    const DRAINING: &str = "
+import os, socket
+server = socket.create_server(('127.0.0.1', int(os.environ['PORT'])))
+link = server.accept()[0]
+server.close()
+while link.recv(99): link.send(bytes([13, 10]).join([b'HTTP/1.1 204 OK', b'', b'']))";
+    let mut cluster = common::start(common::small_config(1)).await;
+    let address = serve(&cluster, DRAINING, "").await;
+    let mut link = eventually("it to listen", async || TcpStream::connect(&address).ok()).await;
+    let mut call = move || {
+        link.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        assert!(link.read(&mut [0; 99]).unwrap() > 0);
+    };
+    call();
+    counted(&cluster, "web", 1).await;
+    cluster.signal("host-1", rustix::process::Signal::TERM).unwrap();
+    while cluster.reap().is_empty() {
+        sleep(Duration::from_millis(20)).await;
+    }
+    cluster.restart("host-1").unwrap();
+    eventually("its requests to count", async || {
+        call();
+        (counted(&cluster, "web", 0).await.0 > 1).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_slow_starters_first_requests_count() {
     let cluster = common::start(common::small_config(1)).await;
     let address = serve(&cluster, SERVER, "env = { DELAY = '12' }").await;

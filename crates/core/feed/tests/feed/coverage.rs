@@ -99,6 +99,31 @@ fn a_late_vouch_counts_only_with_the_spans_that_went_before_it() {
 }
 
 #[test]
+fn an_account_ends_where_a_task_with_no_requests_has_vouched() {
+    let mut fleet = Fleet::new(1, 1);
+    let promise = tailbound_model::Promise { targets: Vec::new(), rate: 1 };
+    let name = "web".parse().unwrap();
+    fleet.replicas[0].history.handle_services(EPOCH, [(JOB, &name, &promise)].into_iter());
+    fleet.run(1250);
+    let mut coverage = Vec::new();
+    for round in 0..20 {
+        let second = fleet.second() - 1;
+        let closed = JobWindow { tasks: 1, ..JobWindow::empty(JOB, second) };
+        let vouched = JobWindow { measured: 1.0, ..JobWindow::empty(JOB, second - 3) };
+        let parts = [closed].into_iter().chain((round >= 3).then_some(vouched)).collect();
+        fleet.hosts[0].feed.push_sketches(fleet.now, Some(second), parts);
+        for _ in 0..20 {
+            fleet.run(50);
+            let reading = fleet.replicas[0].history.read(fleet.second(), EPOCH..u64::MAX, None);
+            let account = reading.account(EPOCH..u64::MAX, None, &Default::default(), &());
+            coverage.extend(account.services.iter().map(|it| it.2.coverage));
+        }
+    }
+    coverage.dedup();
+    assert_eq!(coverage, [1.0]);
+}
+
+#[test]
 fn a_silent_host_is_still_missed_after_a_copy_from_a_peer_that_never_heard_it() {
     let mut fleet = Fleet::new(1, 2);
     steady(&mut fleet, 10);
