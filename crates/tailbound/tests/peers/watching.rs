@@ -105,12 +105,12 @@ async fn requests_to_a_task_that_has_closed_its_listener_count_under_the_next_ag
     const DRAINING: &str = "
 import os, socket
 server = socket.create_server(('127.0.0.1', int(os.environ['PORT'])))
-link = server.accept()[0]
+while not (link := server.accept()[0]).recv(1, socket.MSG_PEEK): link.close()
 server.close()
 while link.recv(99): link.send(bytes([13, 10]).join([b'HTTP/1.1 204 OK', b'', b'']))";
     let mut cluster = common::start(common::small_config(1)).await;
-    let address = serve(&cluster, DRAINING, "").await;
-    let mut link = eventually("it to listen", async || TcpStream::connect(&address).ok()).await;
+    let address = serve(&cluster, DRAINING, "ready = { tcp = true, failures = 1000 }").await;
+    let mut link = TcpStream::connect(&address).unwrap();
     let mut call = move || {
         link.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
         assert!(link.read(&mut [0; 99]).unwrap() > 0);
