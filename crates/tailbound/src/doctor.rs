@@ -235,6 +235,9 @@ async fn check_cluster(
             }
         }
     }
+    if let Some(hold) = &cluster.hold {
+        report.add(Verdict::Failure, "restore", hold);
+    }
     let voters = cluster.members.iter().filter(|member| member.voter).count();
     let finding = format!("{} leads {}", cluster.leader, counted(voters, "voting server"));
     if up < voters {

@@ -1,6 +1,6 @@
 //! The servers, and the fleet as a whole.
 
-use tailbound_model::{JobKey, PromiseState};
+use tailbound_model::{JobKey, PromiseState, TeamName};
 
 use crate::{Amount, Event, Measured, Note, TaskCounts, Throttled};
 
@@ -32,6 +32,12 @@ bodies! {
         /// Removed servers that may still have the cluster's keys and secrets on their disks.
         #[serde(default)]
         pub unerased: Vec<String>,
+        /// While a restored cluster waits for its relays: what is held up, and the ways out.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub hold: Option<String>,
+        /// The one team whose jobs the caller is shown, by its token or at its request.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub team: Option<TeamName>,
     }
 
     /// The body of `POST /v1/cluster/expect`.

@@ -75,6 +75,9 @@ bodies! {
         pub tasks: Vec<HostTask>,
         /// The last quarter of an hour, oldest first, as far as the answering server has seen it.
         pub windows: Vec<UsageWindow>,
+        /// How many tasks are left out, because they are other teams'.
+        #[serde(default)]
+        pub left_out: usize,
     }
 
     /// One task on a host. Measurements are absent unless they are fresh.

@@ -32,6 +32,10 @@ bodies! {
         pub coverage: f64,
         /// At most 64 routes, with the most misses first, and then the busiest.
         pub routes: Vec<RouteFigures>,
+        /// Present if a replica is younger than the period. The rates then add up to that of these last
+        /// seconds, in which all the replicas ran.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub rate_seconds: Option<f64>,
     }
 
     /// One route's requests, on the replicas that answered.

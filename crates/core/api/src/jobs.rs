@@ -162,6 +162,17 @@ bodies! {
         pub unheard_tasks: u32,
         /// When its schedule next starts a run, or would but for the run that is under way.
         pub next_run: Option<f64>,
+        /// What a person should know about a service that its states do not say.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub marks: Vec<Mark>,
+    }
+
+    /// A verdict on a service. Both texts are for people, and may change.
+    pub struct Mark {
+        /// A word or two, such as "canary paused" or "unproved".
+        pub label: String,
+        /// The evidence, and the way out if there is one.
+        pub reason: String,
     }
 
     /// What a job is doing.
@@ -217,6 +228,9 @@ bodies! {
         /// The refusal of its latest change, if no version has been accepted since.
         #[serde(default)]
         pub refusal: Option<crate::Event>,
+        /// The event that ended its present version's canary stage, while that is kept.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub promotion: Option<Event>,
         /// What its hosts cannot know of its requests, and the like.
         #[serde(default)]
         pub notes: Vec<Note>,

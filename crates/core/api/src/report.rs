@@ -1,6 +1,6 @@
 //! Promises kept and batch work finished, over a period.
 
-use tailbound_model::JobKey;
+use tailbound_model::{JobKey, counted, grouped};
 
 use crate::Source;
 
@@ -93,6 +93,9 @@ bodies! {
         /// The requests that came through routers and gateways, as those saw them.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub callers: Option<CallersReport>,
+        /// The verdict and the misses as `tailbound report` words them. Only if the query names a job.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub in_words: Option<crate::Mark>,
     }
 
     /// The bounds on a promise's late or failed requests. They are equal if every request was seen.
@@ -187,5 +190,59 @@ bodies! {
         /// Why the figures may be short or may fall. Only if the query allowed that.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub provisional: Option<String>,
+    }
+}
+
+/// A share, rounded down, so that 100% means all.
+pub fn percent(share: f64, decimals: i32) -> String {
+    let scale = 10f64.powi(decimals);
+    format!("{}%", (share * 100.0 * scale + 1e-6).floor() / scale)
+}
+
+impl PromiseReport {
+    /// "kept", "missed", "unknown" or "no requests".
+    pub fn verdict(&self) -> &'static str {
+        match self.kept {
+            Some(true) => "kept",
+            Some(false) => "missed",
+            None if self.requests == 0 && self.unseen().is_empty() => "no requests",
+            None => "unknown",
+        }
+    }
+
+    /// The least and the most that missed, and what was not seen, as a sentence.
+    pub fn misses_in_words(&self) -> Option<String> {
+        let (job, Misses { least, most, .. }) = (&self.job, self.misses?);
+        let amount = match least == most {
+            true => counted(most, "request"),
+            false => format!("Between {} and {} requests", grouped(least), grouped(most)),
+        };
+        let causes = self.unseen().join("; ");
+        Some(format!(
+            "{amount} to {job} missed{}{causes}.",
+            if causes.is_empty() { "" } else { ": " }
+        ))
+    }
+
+    /// What was not seen of its requests.
+    fn unseen(&self) -> Vec<String> {
+        let short = |coverage: f64, whose: &str| {
+            (coverage < 1.0)
+                .then(|| format!("{whose} reported {} of the time", percent(coverage, 1)))
+        };
+        let (unreachable, callers) = (self.unreachable_seconds, self.callers.as_ref());
+        let disputed = callers.filter(|it| it.disputed > 0);
+        let causes = [
+            short(self.coverage, "its hosts"),
+            callers.and_then(|it| short(it.coverage, "its routers and gateways")),
+            (unreachable > 0).then(|| format!("it was unreachable for {unreachable} s")),
+            (self.unread > 0).then(|| format!("{} went unread", counted(self.unread, "answer"))),
+            disputed
+                .map(|it| format!("one caller alone saw {} miss", counted(it.disputed, "request"))),
+            callers
+                .filter(|it| it.failed > 0)
+                .map(|it| format!("{} failed", counted(it.failed, "call"))),
+        ];
+        causes.into_iter().flatten().collect()
     }
 }

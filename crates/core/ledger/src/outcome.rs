@@ -113,6 +113,13 @@ pub enum Refusal {
     OverQuota(String),
 }
 
+impl Refusal {
+    /// Whether the hosts or the team's quota cannot hold what was asked for.
+    pub fn is_for_room(&self) -> bool {
+        matches!(self, Self::NoRoom(_) | Self::Impossible(_) | Self::OverQuota(_))
+    }
+}
+
 /// Why not every replica fits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NoRoom {

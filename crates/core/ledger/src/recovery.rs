@@ -161,6 +161,18 @@ impl Ledger {
         self.has_suspended_tokens() && self.awaits_resume()
     }
 
+    /// What waits for the relays' lists, and the ways out.
+    pub fn explain_hold(&self) -> Option<String> {
+        let missing = self.missing_lists().filter(|_| self.has_suspended_tokens())?;
+        let orders =
+            if self.withholds_orders() { "hosts and gateways get no orders, and " } else { "" };
+        Some(format!(
+            "the cluster was restored, and {missing}. Meanwhile {orders}the backup's tokens are \
+             suspended. Bring the relays back; or revoke what was revoked after the backup, and run \
+             `tailbound token resume`"
+        ))
+    }
+
     /// Why a join token of the epoch `issued` must wait, if it must. One that `takes_any_name` could
     /// take that of a node which the backup lacks: the lists name relays and gateways, but not hosts.
     pub fn holds_enrolment(

@@ -119,7 +119,16 @@ impl Planner {
                     unseen: survey.ledger.version().index,
                 })]
             }
-            (job, refusal) => vec![Change::Job(JobChange::Refuse { job, refusal })],
+            (job, refusal) => {
+                // A job's events tell of its file's refusals, and not of mistaken commands or lost races.
+                let is_of_file = matches!(request, Request::Submit { .. } | Request::Run { .. })
+                    && !matches!(
+                        refusal,
+                        Refusal::VersionMismatch { .. } | Refusal::UnknownTeam(_)
+                    );
+                let job = job.filter(|_| is_of_file || refusal.is_for_room());
+                vec![Change::Job(JobChange::Refuse { job, refusal })]
+            }
         };
         Command { key, by: None, changes: planned.unwrap_or_else(refuse) }
     }

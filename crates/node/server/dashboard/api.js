@@ -6,7 +6,9 @@ export const LARGEST_PAGE = 10_000;
 export const PROVISIONAL = { provisional: "true" };
 
 export class Unauthorized extends Error {}
+/** The server answered, and has nothing to show for this address and token. */
 export class NotFound extends Error {}
+export class Forbidden extends NotFound {}
 
 /** @param {string} token */
 export function setToken(token) {
@@ -39,6 +41,7 @@ export async function get(segments, query = {}) {
     if (sessionStorage.getItem("token") === token) sessionStorage.removeItem("token");
     throw new Unauthorized(message);
   }
+  if (response.status === 403) throw new Forbidden(message);
   // Names and settings come from the page's address, which can be mistyped.
   throw [400, 404].includes(response.status)
     ? new NotFound(message)

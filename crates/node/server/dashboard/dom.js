@@ -41,6 +41,9 @@ export const section = (title, ...children) =>
 /** @type {(text: string) => HTMLElement} */
 export const note = (text) => html("p", { class: "faint" }, text);
 
+/** @type {(...children: Child[]) => HTMLElement} */
+export const caution = (...children) => html("p", { class: "caution" }, ...children);
+
 /** @type {(state: string, label?: string) => HTMLElement} */
 export const badge = (state, label = state.replace("_", " ")) => html("span", { class: `badge ${state}` }, label);
 
@@ -75,11 +78,13 @@ export const legend = (entries) =>
   );
 
 /** @type {(reason: string | undefined) => HTMLElement[]} */
-export const provisionalNote = (reason) =>
-  reason ? [html("p", { class: "caution" }, `These figures may be short: ${reason}`)] : [];
+export const provisionalNote = (reason) => (reason ? [caution(`These figures may be short: ${reason}`)] : []);
 
 /** @type {(notes: Note[]) => HTMLElement[]} */
-export const cautions = (notes) => notes.map(({ cause, cure }) => html("p", { class: "caution" }, `${cause}: ${cure}`));
+export const cautions = (notes) => notes.map(({ cause, cure }) => caution(`${cause}: ${cure}`));
+
+/** @type {(job: JobSummary | undefined) => HTMLElement[]} */
+export const marks = (job) => (job?.marks ?? []).map(({ label, reason }) => caution(badge("mark", label), " ", reason));
 
 /**
  * A table of the first few items, which says so if there are more and offers them all.

@@ -7,6 +7,12 @@ export const number = (value) =>
 /** @type {(count: number, noun: string) => string} */
 export const counted = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 
+/** @type {(bytes: number) => string} */
+export const gib = (bytes) => number(bytes / 2 ** 30);
+
+/** @type {(misses: Misses) => string} */
+export const missRange = ({ least, most }) => (least === most ? number(most) : `${number(least)} to ${number(most)}`);
+
 /** @type {(part: number, whole: number) => string} */
 export const percent = (part, whole) => (whole > 0 ? `${Math.round((100 * part) / whole)}%` : "–");
 

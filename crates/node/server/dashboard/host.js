@@ -4,7 +4,7 @@ import { eventsOf, get } from "./api.js";
 import { Frame, plainAxis, timeAxis } from "./chart.js";
 import { badge, html, legend, link, note, section, table, tile } from "./dom.js";
 import { allEvents, eventTable } from "./events.js";
-import { age, counted, moment, number, percent, share, usageOf } from "./format.js";
+import { age, counted, gib, moment, number, percent, share, usageOf } from "./format.js";
 
 const EVENTS_SHOWN = 15;
 const CHART_SECONDS = 900;
@@ -18,15 +18,15 @@ export function hostState(host) {
 
 /** @type {(name: string) => Promise<HTMLElement[]>} */
 export async function hostPage(name) {
-  /** @type {[Host, {time: number, tasks: HostTask[], windows: UsageWindow[]}, ClusterEvent[]]} */
-  const [host, { time, tasks, windows }, events] = await Promise.all([
+  /** @type {[Host, HostUsage, ClusterEvent[]]} */
+  const [host, { time, tasks, windows, left_out }, events] = await Promise.all([
     get(["hosts", name]),
     get(["hosts", name, "usage"]),
     eventsOf({ host: name }, EVENTS_SHOWN),
   ]);
   const [budget, committed, usage] = [host.shrunk_to ?? host.budget, host.committed, usageOf(host)];
   const labels = Object.entries(host.labels).map(([key, value]) => `${key}=${value}`);
-  const gib = (/** @type {number} */ bytes) => number(bytes / 2 ** 30);
+  const others = `${counted(left_out, "task")} of other teams ${left_out === 1 ? "is" : "are"} left out.`;
   return [
     html(
       "div",
@@ -58,7 +58,11 @@ export async function hostPage(name) {
       tile("Cores used outside tasks", usage ? number(usage.other_cpu) : "–", "by other programs, and the agent"),
     ),
     section("The last quarter of an hour", ...charts(windows, budget.cpu, time)),
-    section("Tasks", taskTable(tasks)),
+    section(
+      "Tasks",
+      taskTable(tasks, left_out ? "None is this team's." : "It has none."),
+      ...(left_out ? [note(others)] : []),
+    ),
     section(
       "Events",
       eventTable("events", events, "None are kept."),
@@ -81,8 +85,13 @@ function charts(windows, cores, now) {
     const facts = `${number(window.committed_cpu)} cores committed, ${number(window.best_effort_cpu)} best-effort`;
     return use.bar(window.throttled ? "partial" : "", window, `${moment(window.start)}: ${facts}`);
   });
+  const first = windows[0]?.start ?? now;
+  const gap =
+    first > now - CHART_SECONDS + 60
+      ? ` This server has none from before ${moment(first)}: it keeps only what it has heard since it started.`
+      : "";
   return [
-    note(`To ${moment(now)}, with the highest reading of each ten seconds.`),
+    note(`To ${moment(now)}, with the highest reading of each ten seconds.${gap}`),
     use.draw(
       "Cores used over time",
       ...bands,
@@ -106,13 +115,13 @@ function charts(windows, cores, now) {
   ];
 }
 
-/** @type {(tasks: HostTask[]) => HTMLElement} */
-function taskTable(tasks) {
+/** @type {(tasks: HostTask[], empty: string) => HTMLElement} */
+function taskTable(tasks, empty) {
   const urgency = (/** @type {HostTask} */ task) => task.tail ?? (task.allowed === null ? -1 : 0);
   return table(
     "tasks",
     tasks.toSorted((a, b) => urgency(b) - urgency(a)),
-    { key: (task) => task.id, empty: "It has none.", first: 25 },
+    { key: (task) => task.id, empty, first: 25 },
     {
       Job: (task) => link("job", task.job),
       Task: (task) => `${task.id}`,

@@ -2,9 +2,9 @@
 
 import { get, NotFound, PROVISIONAL } from "./api.js";
 import { capacitySection } from "./capacity.js";
-import { badge, cautions, html, link, note, section, table, tile } from "./dom.js";
+import { badge, caution, cautions, html, link, marks, note, section, table, tile } from "./dom.js";
 import { allEvents, breachSection, eventTable } from "./events.js";
-import { counted, failedShare, milliseconds, moment, number, quantile, SOURCES, share } from "./format.js";
+import { counted, failedShare, milliseconds, missRange, moment, number, quantile, SOURCES, share } from "./format.js";
 import { latencySection } from "./latency.js";
 import { outputSection } from "./output.js";
 import { routeSection } from "./routes.js";
@@ -45,7 +45,8 @@ export async function jobPage(name, query) {
   ]);
   const schedule = job.next_run ? [`runs on ${job.spec.schedule} (UTC), next at ${moment(job.next_run)}`] : [];
   const unheard = `The hosts of ${counted(job.unheard_tasks, "task")} are not heard, so their requests and throttles are unknown.`;
-  const facts = [job.promise ?? job.class, `version ${job.version}`, job.state, ...schedule].join(" · ");
+  const exposed = [job.spec.expose ?? []].flat().map(({ host, path }) => `exposed at ${host}${path ?? ""}`);
+  const facts = [job.promise ?? job.class, `version ${job.version}`, job.state, ...schedule, ...exposed].join(" · ");
   return [
     html(
       "div",
@@ -59,7 +60,8 @@ export async function jobPage(name, query) {
         ...(job.refusal ? [" ", badge("refused", "latest change refused")] : []),
       ),
       note(facts),
-      ...(job.unheard_tasks > 0 ? [html("p", { class: "caution" }, unheard)] : []),
+      ...(job.unheard_tasks > 0 ? [caution(unheard)] : []),
+      ...marks(job),
       ...cautions(job.notes),
     ),
     ...tiles(job),
@@ -93,9 +95,6 @@ async function measurements(job, query) {
   ];
 }
 
-/** @type {(misses: Misses) => string} */
-const range = ({ least, most }) => (least === most ? number(most) : `${number(least)} to ${number(most)}`);
-
 /** @type {(job: Job) => HTMLElement[]} */
 function tiles({ measured, unheard, throttled, promise }) {
   const all = [];
@@ -119,7 +118,7 @@ function tiles({ measured, unheard, throttled, promise }) {
         `${number(failed)}${unread > 0 ? `, and ${number(unread)} unread,` : ""} in ${period}`,
       ),
       ...(misses && misses.most > late + failed
-        ? [tile("Missed in all", range(misses), "with its callers' misses, and at most what was not seen")]
+        ? [tile("Missed in all", missRange(misses), "with its callers' misses, and at most what was not seen")]
         : []),
       tile("Requests a second", number(count / seconds), SOURCES[source] + partial),
     );

@@ -3,7 +3,7 @@
 import { changed } from "./address.js";
 import { eventsOf, get, PROVISIONAL } from "./api.js";
 import { Frame, logAxis, plainAxis, timeAxis } from "./chart.js";
-import { choices, html, legend, note, provisionalNote, section } from "./dom.js";
+import { badge, choices, html, legend, note, provisionalNote, section } from "./dom.js";
 import { failedShare, length, milliseconds, moment, number, quantile, SOURCES, share } from "./format.js";
 
 const RANGES = { 120: "2 min", 900: "15 min", 3600: "1 hour", 86400: "1 day", 604800: "1 week", 2592000: "30 days" };
@@ -118,6 +118,21 @@ function controls(range, to, now) {
   );
 }
 
+/** What `tailbound report` says of the period. The charts are drawn even while it has no answer.
+ * @type {(job: Job, from: number, to: number) => Promise<HTMLElement[]>} */
+async function verdict({ name, promise }, from, to) {
+  if (!promise || to <= from) return [];
+  try {
+    /** @type {{promises: {in_words?: Mark}[]}} */
+    const { promises } = await get(["report"], { job: name, from, to, ...PROVISIONAL });
+    return promises
+      .flatMap((it) => it.in_words ?? [])
+      .map(({ label, reason }) => html("p", {}, "The promise in this period: ", badge(label), ` ${reason}`));
+  } catch (error) {
+    return [note(`Whether the promise was kept is unknown. ${error instanceof Error ? error.message : error}`)];
+  }
+}
+
 /** `now` is the cluster's time, since the browser's clock may differ from it.
  * @type {(job: Job, now: number, query: URLSearchParams) => Promise<HTMLElement>} */
 export async function latencySection(job, now, query) {
@@ -130,10 +145,11 @@ export async function latencySection(job, now, query) {
   const from = to - Math.ceil(range / step) * step;
   const view = Object.keys(VIEWS).find((it) => it === query.get("source")) ?? "requests";
   const what = view === "callers" ? "routed requests" : view;
-  /** @type {[{windows: LatencyWindow[], provisional?: string}, ClusterEvent[]]} */
-  const [latency, events] = await Promise.all([
+  /** @type {[{windows: LatencyWindow[], provisional?: string}, ClusterEvent[], HTMLElement[]]} */
+  const [latency, events, judged] = await Promise.all([
     get(["jobs", job.name, "latency"], { from, to: Math.min(to, Math.floor(now)), step, source: view, ...PROVISIONAL }),
     eventsOf({ job: job.name }, EVENTS_READ),
+    verdict(job, from, Math.min(to, Math.floor(now) - ARRIVING_SECONDS)),
   ]);
   const windows = latency.windows;
   const newest = windows.findLast((window) => window.count > 0);
@@ -172,6 +188,7 @@ export async function latencySection(job, now, query) {
     ),
     note(`${moment(from)} to ${moment(to)}. ${newest ? `${timing}.${age} Drag across a chart to zoom.` : none}`),
     ...provisionalNote(latency.provisional),
+    ...judged,
     ...charts,
   );
 }

@@ -1,39 +1,40 @@
 // Picks the page from the address, and redraws it every few seconds.
 
 import { changed, here } from "./address.js";
-import { get, NotFound, setToken, Unauthorized } from "./api.js";
-import { html, note, section } from "./dom.js";
+import { Forbidden, get, NotFound, setToken, Unauthorized } from "./api.js";
+import { caution, html, note, section } from "./dom.js";
 import { eventsPage } from "./events.js";
 import { drawn, failed, loading, rememberServers } from "./freshness.js";
 import { hostPage } from "./host.js";
 import { jobPage } from "./job.js";
 import { morph } from "./morph.js";
 import { overviewPage } from "./overview.js";
-import { offerTeams } from "./team.js";
+import { offerTeams, withdrawTeams } from "./team.js";
 
 const REFRESH_MS = 3000;
 const TYPING_MS = 150;
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const finder = /** @type {HTMLInputElement} */ (document.querySelector("#find"));
+const signOut = /** @type {HTMLElement} */ (document.querySelector("#sign-out"));
 let latest = 0;
 let shownPath = "";
 let typing = 0;
 
-/** @returns {Promise<HTMLElement[]>} */
-async function page() {
+/** @type {(cluster: Promise<Cluster>) => Promise<HTMLElement[]>} */
+async function page(cluster) {
   const { pathname, searchParams } = here();
   // Only the slash after a job's team is escaped in a name.
   const [, kind, name] = pathname.replace(/%2F/i, "/").match(/^\/(job|host)\/((?:\w[\w.-]*\/)?\w[\w.-]*)\/?$/) ?? [];
   if (name) return kind === "job" ? jobPage(name, searchParams) : hostPage(name);
   if (pathname === "/events") return eventsPage(searchParams);
-  if (pathname === "/") return overviewPage(searchParams);
+  if (pathname === "/") return overviewPage(searchParams, cluster);
   throw new NotFound("There is no such page.");
 }
 
 /** @type {(error: unknown) => HTMLElement[]} */
 function explainAbsence(error) {
   if (!(error instanceof NotFound)) throw error;
-  return [section("Not found", note(error.message))];
+  return [section(error instanceof Forbidden ? "Not allowed" : "Not found", note(error.message))];
 }
 
 /** @type {(problem: string) => HTMLElement} */
@@ -59,6 +60,7 @@ async function draw() {
     setToken(token);
     history.replaceState(null, "", changed({ token: null }));
   }
+  signOut.hidden = !sessionStorage.getItem("token");
   if (document.activeElement !== finder) finder.value = searchParams.get("find") ?? "";
   if (pathname !== shownPath) {
     shownPath = pathname;
@@ -66,20 +68,24 @@ async function draw() {
     loading();
   }
   try {
-    const offer = (/** @type {{teams: {name: string}[]}} */ list) => offerTeams(list.teams, draw);
+    const offer = (/** @type {{teams: Team[]}} */ list) => turn === latest && offerTeams(list.teams, draw);
+    /** @type {Promise<Cluster>} */
+    const standing = get(["cluster"]);
     const [parts, cluster] = await Promise.all([
-      page().catch(explainAbsence),
-      get(["cluster"]),
+      page(standing).catch(explainAbsence),
+      standing,
       get(["teams"]).then(offer),
     ]);
     if (turn !== latest) return;
     rememberServers(cluster);
-    morph(main, parts);
+    morph(main, cluster.hold ? [section("Waiting for relays", caution(cluster.hold)), ...parts] : parts);
     drawn(asked);
   } catch (error) {
     if (turn !== latest) return;
     if (error instanceof Unauthorized) {
       drawn(null);
+      withdrawTeams();
+      signOut.hidden = true;
       main.replaceChildren(signIn(error.message));
       return main.querySelector("input")?.focus();
     }
@@ -95,6 +101,10 @@ finder.addEventListener("input", () => {
     if (here().searchParams.has("find")) location.replace(address);
     else location.assign(address);
   }, TYPING_MS);
+});
+signOut.addEventListener("click", () => {
+  sessionStorage.clear();
+  void draw();
 });
 main.addEventListener("click", ({ target }) => {
   // A breach's link leads to the chart, which is further up the same page.

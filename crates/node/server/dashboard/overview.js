@@ -2,13 +2,14 @@
 // With `find`, it lists the jobs and hosts that match.
 
 import { all, get, LARGEST_PAGE, NotFound, PROVISIONAL } from "./api.js";
-import { badge, cautions, html, link, note, section, table, tile } from "./dom.js";
+import { badge, cautions, html, link, marks, note, section, table, tile } from "./dom.js";
 import { allEvents, breachSection, eventTable } from "./events.js";
 import {
   age,
   counted,
   failedShare,
   milliseconds,
+  missRange,
   moment,
   number,
   percent,
@@ -19,11 +20,14 @@ import {
 import { heatMap } from "./heatmap.js";
 import { hostState } from "./host.js";
 import { jobState } from "./job.js";
+import { teamSection } from "./team.js";
 
-/** @type {(query: URLSearchParams) => Promise<HTMLElement[]>} */
-export async function overviewPage(query) {
-  /** @type {[Fleet, Host[], JobSummary[], IncidentList]} */
-  const [fleet, hosts, jobs, incidents] = await Promise.all([
+/** @type {(query: URLSearchParams, cluster: Promise<Cluster>) => Promise<HTMLElement[]>} */
+export async function overviewPage(query, cluster) {
+  /** @type {[Cluster, HTMLElement[], Fleet, Host[], JobSummary[], IncidentList]} */
+  const [{ team }, teams, fleet, hosts, jobs, incidents] = await Promise.all([
+    cluster,
+    cluster.then(({ team }) => teamSection(team)),
     get(["fleet"]),
     all("hosts"),
     all("jobs"),
@@ -31,18 +35,21 @@ export async function overviewPage(query) {
   ]);
   const others = jobs.filter((job) => job.class !== "guaranteed");
   const wanted = query.get("find")?.trim();
-  if (wanted) return found(wanted, fleet, jobs, hosts);
+  if (wanted) return found(wanted, team, fleet, jobs, hosts);
   // A silent host comes after those that are known to be over a target.
   const trouble = (/** @type {Host} */ host) => (usageOf(host) ? (host.usage?.worst_tail ?? 0) : 1);
   const isStuck = (/** @type {JobSummary} */ { state, batch, counts, ready, wanted }) =>
     batch ? counts.queued > 0 && counts.running === 0 : ready < wanted && !state.startsWith("stop");
   const urgency = (/** @type {JobSummary} */ job) =>
     4 * Number(isStuck(job)) + 2 * Number(job.state === "failed") + Number(job.throttled !== null);
+  const job = team ? `job of ${team}` : "job";
   return [
-    totals(fleet),
-    section("Promises, worst first", promiseTable(fleet.promises, "No job has a promise yet.")),
+    ...(team ? teams : []),
+    totals(fleet, team),
+    section("Promises, worst first", promiseTable(fleet.promises, `No ${job} has a promise yet.`)),
+    ...markSection(jobs),
     breachSection(incidents),
-    section("Throttled now", ...throttles(fleet)),
+    section("Throttled now", ...throttles(fleet, job)),
     section(
       "Hosts, worst first",
       ...heatMap(hosts, query.get("colour") ?? "tail"),
@@ -64,28 +71,46 @@ export async function overviewPage(query) {
         "There are none.",
       ),
     ),
+    ...(team ? [] : teams),
   ];
 }
 
-/** @type {(typed: string, fleet: Fleet, jobs: JobSummary[], hosts: Host[]) => Promise<HTMLElement[]>} */
-async function found(typed, { promises, refusals }, jobs, hosts) {
+/** Most quiet services are unproved, which needs nobody, so those come last.
+ * @type {(jobs: JobSummary[]) => HTMLElement[]} */
+function markSection(jobs) {
+  const canWait = (/** @type {JobSummary} */ job) => Number(job.marks?.every((it) => it.label === "unproved"));
+  const marked = jobs.filter((job) => job.marks).sort((a, b) => canWait(a) - canWait(b));
+  const list = table(
+    "marks",
+    marked,
+    { key: (job) => job.name, empty: "", first: 5 },
+    { Service: (job) => link("job", job.name), Standing: (job) => html("span", {}, ...marks(job)) },
+  );
+  return marked.length > 0 ? [section("Deploys and replicas to watch", list)] : [];
+}
+
+/** @type {(typed: string, team: string | undefined, fleet: Fleet, jobs: JobSummary[], hosts: Host[]) => Promise<HTMLElement[]>} */
+async function found(typed, team, { promises, refusals }, jobs, hosts) {
   const wanted = typed.toLowerCase();
   /** @type {[{jobs: JobSummary[], next?: string}, (Why & {job: string}) | null]} */
   const [ever, exact] = await Promise.all([
     get(["jobs"], { all: "true", limit: LARGEST_PAGE }),
-    get(["jobs", typed, "why"]).catch((error) => (error instanceof NotFound ? null : Promise.reject(error))),
+    get(["jobs", typed, "why"], team ? { team } : {}).catch((error) =>
+      error instanceof NotFound ? null : Promise.reject(error),
+    ),
   ]);
   const known = new Map([...ever.jobs, ...jobs].map((job) => [job.name, job]));
   const unlisted = new Set([exact?.job, ...refusals.map((event) => event.job)].flatMap((name) => name ?? []));
   for (const name of known.keys()) unlisted.delete(name);
   for (const { job } of promises) known.delete(job);
   const cut = `Of the jobs that have ended, only those among the first ${number(LARGEST_PAGE)} names are found by a part of the name.`;
-  /** An exact name comes first.
+  const isExact = (/** @type {string} */ name) => `/${name.toLowerCase()}`.endsWith(`/${wanted}`);
+  /** An exact name comes first, with or without its team.
    * @type {<T>(items: T[], names: (item: T) => string[]) => T[]} */
   const matching = (items, names) =>
     items
       .filter((item) => names(item).some((name) => name.toLowerCase().includes(wanted)))
-      .sort((a, b) => Number(names(b).includes(wanted)) - Number(names(a).includes(wanted)));
+      .sort((a, b) => Number(names(b).some(isExact)) - Number(names(a).some(isExact)));
   const labelled = (/** @type {Host} */ host) => [
     host.name,
     ...Object.entries(host.labels)
@@ -121,8 +146,9 @@ async function found(typed, { promises, refusals }, jobs, hosts) {
   ];
 }
 
-/** @type {(fleet: Fleet) => HTMLElement} */
-function totals({ promises, harvest, hosts, tasks, committed, budget, leader }) {
+/** @type {(fleet: Fleet, team: string | undefined) => HTMLElement} */
+function totals({ promises, harvest, hosts, tasks, committed, budget, leader }, team) {
+  const [own, shared] = team ? [` for ${team}`, ", whole cluster"] : ["", ""];
   const count = (/** @type {string} */ state) => promises.filter((promise) => promise.state === state).length;
   const rest = ["over_rate", "unmeasured", "probation"]
     .filter(count)
@@ -131,22 +157,22 @@ function totals({ promises, harvest, hosts, tasks, committed, budget, leader }) 
     "div",
     { class: "tiles" },
     tile(
-      "Promises holding",
+      `Promises holding${own}`,
       `${count("holding")} of ${promises.length}`,
       [`${count("broken")} broken`, `${count("at_risk")} at risk`, ...rest].join(", "),
     ),
     tile(
-      "Leftover CPU harvested",
+      `Leftover CPU harvested${shared}`,
       percent(Math.min(harvest.best_effort_cpu, harvest.leftover_cpu), harvest.leftover_cpu),
       `${number(harvest.best_effort_cpu)} of ${number(harvest.leftover_cpu)} cores${hosts.stale > 0 ? " on the hosts that are heard" : ""}; ${counted(tasks.queued, "task")} queued`,
     ),
     tile(
-      "CPU committed",
+      `CPU committed${shared}`,
       percent(committed.cpu, budget.cpu),
       `${counted(tasks.running, "task")} running; ${leader} leads`,
     ),
     tile(
-      "Hosts",
+      `Hosts${shared}`,
       number(hosts.total),
       `${hosts.throttled}${hosts.stale > 0 ? " known to be" : ""} throttling, ${hosts.stale} stale, ${hosts.lost} lost`,
     ),
@@ -175,6 +201,7 @@ const promiseTable = (promises, empty) =>
         ),
       Late: ({ measured }) => (measured?.late ? share(measured.late, measured.count) : ""),
       Failed: ({ measured }) => (measured?.failed || measured?.unread ? failedShare(measured) : ""),
+      Missed: ({ measured }) => (measured?.misses?.most ? missRange(measured.misses) : ""),
       Source: ({ measured }) => measured?.source ?? "",
       Rate: (promise) => `${promise.unheard ? "unknown" : number(promise.rate)} of ${number(promise.promised_rate)}/s`,
       Ready: (promise) => `${promise.ready} of ${promise.wanted}`,
@@ -183,13 +210,13 @@ const promiseTable = (promises, empty) =>
     },
   );
 
-/** @type {(fleet: Fleet) => HTMLElement[]} */
-function throttles({ throttled, hosts }) {
-  if (hosts.stale === 0) return [throttleTable(throttled, "No job is held back.")];
+/** @type {(fleet: Fleet, job: string) => HTMLElement[]} */
+function throttles({ throttled, hosts }, job) {
+  if (hosts.stale === 0) return [throttleTable(throttled, `No ${job} is held back.`)];
   const unknown = note(`Unknown on ${counted(hosts.stale, "stale host")}.`);
   return hosts.stale === hosts.total
     ? [unknown]
-    : [throttleTable(throttled, "None on the hosts that are heard."), unknown];
+    : [throttleTable(throttled, `No ${job} on the hosts that are heard.`), unknown];
 }
 
 /** @type {(throttled: Throttled[], empty: string) => HTMLElement} */

@@ -2,7 +2,17 @@
 
 type Amount = { cpu: number; memory: number };
 type Source = "port" | "spans" | "mixed";
-type Cluster = { server: string; members: { name: string; address: string }[] };
+type Cluster = { server: string; members: { name: string; address: string }[]; hold?: string; team?: string };
+type Mark = { label: string; reason: string };
+type Team = {
+  name: string;
+  cpu: number | null;
+  memory: number | null;
+  max_queued: number | null;
+  committed: Amount;
+  queued: number;
+};
+type TeamUsage = { team: string; committed_core_hours: number; best_effort_core_hours: number };
 type Lists = { hosts: Host[]; jobs: JobSummary[] };
 type Note = { doubt: boolean; cause: string; cure: string };
 type Throttled = { job: string; hosts: number; cpu: number; allowed: number; protects: string[] };
@@ -94,6 +104,7 @@ type HostTask = {
   tail: number | null;
   allowed: number | null;
 };
+type HostUsage = { time: number; tasks: HostTask[]; windows: UsageWindow[]; left_out: number };
 type UsageWindow = {
   start: number;
   seconds: number;
@@ -112,6 +123,7 @@ type JobSummary = {
   throttled: Throttled | null;
   unheard_tasks: number;
   next_run: number | null;
+  marks?: Mark[];
   state: string;
   counts: { queued: number; running: number; succeeded: number; failed: number };
 };
@@ -125,6 +137,7 @@ type Task = {
   restarts: number;
   reason: string | null;
 };
+type Exposure = { host: string; path?: string };
 type Job = JobSummary & {
   version: number;
   promise: string | null;
@@ -134,7 +147,8 @@ type Job = JobSummary & {
   refusal: ClusterEvent | null;
   notes: Note[];
   rollout: { version: number; state: string; reason: string | null; canary?: Canary } | null;
-  spec: { schedule?: string };
+  promotion?: ClusterEvent;
+  spec: { schedule?: string; expose?: Exposure | Exposure[] };
   tasks: Task[];
   next?: string;
 };
@@ -168,7 +182,14 @@ type Route = {
   p50_ms: number | null;
   p99_ms: number | null;
 };
-type RouteList = { seconds: number; replicas: number; asked: number; answered: number; routes: Route[] };
+type RouteList = {
+  seconds: number;
+  replicas: number;
+  asked: number;
+  answered: number;
+  routes: Route[];
+  rate_seconds?: number;
+};
 type Why = { summary: string; findings: { host: string | null; message: string }[]; events: ClusterEvent[] };
 type Logs = { logs: { task: number; text: string; error?: string }[]; more_tasks: boolean };
 

@@ -26,12 +26,17 @@ function comparison(canary) {
   ];
 }
 
-/** Nothing, once the version is rolled out.
+/** A failure, and what a canary waits for, are among the job's marks.
  * @type {(job: Job) => HTMLElement[]} */
-export function rolloutSection({ rollout }) {
-  if (!rollout?.reason || rollout.state === "complete") return [];
-  const standing = html("p", {}, `Version ${rollout.version} `, badge(rollout.state), ` ${rollout.reason}`);
-  return [section("Rollout", standing, ...(rollout.canary ? comparison(rollout.canary) : []))];
+export function rolloutSection({ rollout, promotion }) {
+  if (!rollout || rollout.state === "failed") return [];
+  if (rollout.canary) return [section("Rollout", ...comparison(rollout.canary))];
+  const facts = [
+    promotion && `its canary was promoted at ${moment(promotion.time)}: ${promotion.reason}`,
+    rollout.state !== "complete" && rollout.reason,
+  ].filter(Boolean);
+  const standing = html("p", {}, `Version ${rollout.version} `, badge(rollout.state), ` ${facts.join("; ")}`);
+  return facts.length > 0 ? [section("Rollout", standing)] : [];
 }
 
 /** @type {(name: string) => Promise<HTMLElement>} */

@@ -10,7 +10,7 @@ use tailbound_model::{Class, JobId, JobKey, MAX_MEASUREMENT_AGE, TaskState};
 use tailbound_planner::{Assessment, Survey};
 use tailbound_wire::{Digest, Phase, Resident, Tail, Throttle};
 
-use crate::figures::Hearsay;
+use crate::{figures::Hearsay, routes::versions};
 
 pub fn millis(duration: Duration) -> f64 {
     duration.as_nanos() as f64 / 1e6
@@ -126,7 +126,30 @@ pub fn assessed_summary(survey: &Survey, job: &Job, assessment: &Assessment) -> 
         throttled: hearsay.and_then(|hearsay| hearsay.throttled(survey.ledger).pop()),
         unheard_tasks,
         next_run: survey.next_run(job).filter(|_| !job.stopped).map(|at| at.seconds()),
+        marks: marks(survey, job),
     }
+}
+
+fn marks(survey: &Survey, job: &Job) -> Vec<api::Mark> {
+    if job.stopped || job.spec().shape.is_batch() {
+        return Vec::new();
+    }
+    let api::Rollout { version, state, reason, canary, unproved } = versions::rollout(survey, job);
+    let label = match state {
+        api::RolloutState::Failed => Some("rollout failed"),
+        api::RolloutState::Paused => Some("canary paused"),
+        _ => canary.map(|_| "canary"),
+    };
+    let of_version = [label.zip(reason), Some("unproved").zip(unproved)].into_iter().flatten();
+    let of_version = of_version.map(|(label, text)| (label, format!("version {version}: {text}")));
+    let held = survey.ledger.tasks_of(job).find_map(|(task, host)| match &task.phase {
+        Some(Phase::Backoff { reason } | Phase::Declined { reason }) => {
+            Some(("not running", format!("task {} on {}: {reason}", task.id, host.name())))
+        }
+        _ => None,
+    });
+    let mark = |(label, reason): (&str, _)| api::Mark { label: label.into(), reason };
+    of_version.chain(held).map(mark).collect()
 }
 
 pub fn task(ledger: &Ledger, job: &Job, listed: Listed) -> api::Task {

@@ -1,7 +1,7 @@
 //! `report`: was each promise kept, and what did the leftover room yield?
 
 use tailbound_client::api::{
-    BatchReport, CallersReport, Incident, PromiseReport, ReportQuery, TargetReport,
+    BatchReport, CallersReport, Incident, PromiseReport, ReportQuery, TargetReport, percent,
 };
 use tailbound_model::JobRef;
 
@@ -79,37 +79,11 @@ impl Report {
     }
 }
 
-/// Rounded down, so that 100% means all.
-fn percent(share: f64, decimals: i32) -> String {
-    let scale = 10f64.powi(decimals);
-    format!("{}%", (share * 100.0 * scale + 1e-6).floor() / scale)
-}
-
 /// One figure, unless the bounds differ.
 fn between(worst: Option<f64>, best: Option<f64>, decimals: i32) -> String {
     let [worst, best] =
         [worst.or(best), best].map(|it| or_blank(it.map(|it| percent(it, decimals))));
     if worst == best { best } else { format!("{worst} to {best}") }
-}
-
-/// What was not seen of the promise's requests.
-fn unseen(promise: &PromiseReport) -> Vec<String> {
-    let short = |coverage: f64, whose: &str| {
-        (coverage < 1.0).then(|| format!("{whose} reported {} of the time", percent(coverage, 1)))
-    };
-    let (unreachable, callers) = (promise.unreachable_seconds, promise.callers.as_ref());
-    let disputed = callers.filter(|it| it.disputed > 0);
-    let causes = [
-        short(promise.coverage, "its hosts"),
-        callers.and_then(|it| short(it.coverage, "its routers and gateways")),
-        (unreachable > 0).then(|| format!("it was unreachable for {unreachable} s")),
-        (promise.unread > 0).then(|| format!("{} went unread", counted(promise.unread, "answer"))),
-        disputed.map(|it| format!("one caller alone saw {} miss", counted(it.disputed, "request"))),
-        callers
-            .filter(|it| it.failed > 0)
-            .map(|it| format!("{} failed", counted(it.failed, "call"))),
-    ];
-    causes.into_iter().flatten().collect()
 }
 
 fn print_promises(promises: &[PromiseReport], only: Option<&JobRef>) {
@@ -128,14 +102,13 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobRef>) {
         "PROMISE",
     ];
     let row = |promise: &PromiseReport| {
-        let verdict = match promise.kept {
-            Some(true) => Text::styled(GOOD, "kept"),
-            Some(false) => Text::styled(BAD, "missed"),
-            None if promise.requests == 0 && unseen(promise).is_empty() => {
-                Text::styled(DIM, "no requests")
-            }
-            None => Text::styled(WARN, "unknown"),
+        let style = match promise.verdict() {
+            "kept" => GOOD,
+            "missed" => BAD,
+            "unknown" => WARN,
+            _ => DIM,
         };
+        let verdict = Text::styled(style, promise.verdict());
         let misses = promise.misses;
         row![
             &promise.job,
@@ -159,15 +132,8 @@ fn print_promises(promises: &[PromiseReport], only: Option<&JobRef>) {
         }));
     }
     Table::new(HEADINGS, promises.iter().map(row)).print();
-    for promise in promises.iter().filter(|it| it.kept.is_none()) {
-        if let (Some(misses), causes @ [_, ..]) = (promise.misses, &unseen(promise)[..]) {
-            let (job, least, most) = (&promise.job, grouped(misses.least), grouped(misses.most));
-            say(format!(
-                "Between {least} and {most} requests to {job} missed: {}.",
-                causes.join("; ")
-            ));
-        }
-    }
+    let unknown = promises.iter().filter(|it| it.verdict() == "unknown");
+    unknown.filter_map(PromiseReport::misses_in_words).for_each(say);
     for PromiseReport { job, unread, .. } in promises.iter().filter(|promise| promise.unread > 0) {
         say(format!(
             "{} of {job} could not be read, and may have missed: give every request an OpenTelemetry \

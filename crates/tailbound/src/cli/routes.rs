@@ -42,14 +42,17 @@ impl Options {
     }
 }
 
-fn print(RouteList { job, seconds, replicas, asked, answered, routes, .. }: RouteList) {
+fn print(
+    RouteList { job, seconds, replicas, asked, answered, routes, rate_seconds, .. }: RouteList,
+) {
     if replicas == 0 {
         return say(format!("{job} has no running replica, and routes are kept only by those"));
     }
     let all = counted(replicas, "replica");
     let whom = if asked < replicas { format!("a sample of {asked} of its {all}") } else { all };
     if answered > 0 {
-        say(Text::styled(BOLD, &job).then(format!("  the last {seconds:.0} s, on {whom}")));
+        let rates = or_blank(rate_seconds.map(|it| format!("; rates are of the last {it:.0} s")));
+        say(Text::styled(BOLD, &job).then(format!("  the last {seconds:.0} s, on {whom}{rates}")));
     }
     if answered < asked {
         let silent = counted(asked - answered, "replica");

@@ -6,12 +6,12 @@ use tailbound_client::api::{
 };
 use tailbound_model::{JobRef, Memory, PromiseState, TaskState, TeamName};
 
-use super::Reading;
+use super::{Reading, Session};
 use crate::{
     failure::Outcome,
     row,
     terminal::{
-        BAD, BOLD, DIM, GOOD, Table, Text, WARN, say,
+        BAD, BOLD, DIM, GOOD, Table, Text, WARN, say, warn,
         words::{self, counted, grouped, or_blank},
     },
 };
@@ -38,6 +38,14 @@ pub struct Status {
 impl Status {
     pub async fn run(self) -> Outcome {
         let session = self.reading.connect()?;
+        self.show(&session).await?;
+        // The jobs' states would otherwise pass for what their hosts have been told.
+        let cluster = session.client.single_attempt().cluster().await;
+        cluster.ok().and_then(|it| it.hold).into_iter().for_each(warn);
+        Ok(())
+    }
+
+    async fn show(&self, session: &Session) -> Outcome {
         let client = session.client.in_team(self.team.as_ref().map(TeamName::as_str));
         let Some(name) = &self.job else {
             session.show(JobList { jobs: client.jobs().await?, next: None }, print_jobs);

@@ -115,9 +115,17 @@ async fn no_token_of_a_backup_works_until_the_last_relay_has_said_what_was_revok
     .await;
     leaked.expect(401, "GET /v1/jobs", "").await;
     api.expect(401, "GET /v1/jobs", "").await;
+    let token = fs::read_to_string(cluster.node("server-1").data_dir.join("admin.token")).unwrap();
+    for (line, code) in [("status", 0), ("doctor", 1)] {
+        let mut command = cluster.command();
+        command.env(tailbound_client::TOKEN_VARIABLE, token.trim());
+        let ran = common::cli::run(command, line, "").exits(code).says("backup: relay-2. ");
+        ran.says("get no orders").says("`tailbound token resume`");
+    }
 
     cluster.restart("relay-2").unwrap();
     api.until(200, "GET /v1/jobs", "").await;
+    assert!(api.until(200, "GET /v1/cluster", "").await["hold"].is_null());
     leaked.expect(401, "GET /v1/jobs", "").await;
 }
 

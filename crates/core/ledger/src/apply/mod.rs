@@ -27,6 +27,17 @@ fn opens_places(change: &Change) -> bool {
     matches!(change, Change::Job(JobChange::Declare(_) | JobChange::Promote { .. }))
 }
 
+/// The job that a client's command would give a version. A rollback may be the leader's own, which it
+/// tries again and again.
+fn applied_job(command: &Command) -> Option<&JobKey> {
+    command.changes.iter().find_map(|change| match change {
+        Change::Job(JobChange::Declare(it)) if it.cause != crate::Cause::Rollback => {
+            Some(&it.spec.name)
+        }
+        _ => None,
+    })
+}
+
 impl Ledger {
     /// Applies the committed entry at `index`, and returns one outcome for each of its commands.
     pub fn apply(&mut self, index: u64, entry: &Entry) -> Vec<Outcome> {
@@ -102,6 +113,12 @@ impl Ledger {
                 result.inspect(|_| *self = copy)
             }
         };
+        if let (Err(Rejection::Refused(refusal)), Some(job)) = (&result, applied_job(command))
+            && self.cluster_version() >= 3
+            && !matches!(refusal, Refusal::UnknownTeam(_))
+        {
+            self.record_refusal(job, refusal);
+        }
         self.events.by = None;
         self.release_held_runs();
         self.pass_on_ends();
@@ -175,12 +192,14 @@ impl Ledger {
     }
 
     pub(crate) fn refuse(&mut self, job: Option<&JobKey>, refusal: Refusal) -> Rejection {
-        if let (Some(job), Refusal::NoRoom(_) | Refusal::Impossible(_) | Refusal::OverQuota(_)) =
-            (job, &refusal)
-        {
-            self.record(Event::new(EventKind::Refused).job(job).because(&*refusal.to_string()));
+        if let Some(job) = job.filter(|_| self.cluster_version() >= 3 || refusal.is_for_room()) {
+            self.record_refusal(job, &refusal);
         }
         refusal.into()
+    }
+
+    fn record_refusal(&mut self, job: &JobKey, refusal: &Refusal) {
+        self.record(Event::new(EventKind::Refused).job(job).because(&*refusal.to_string()));
     }
 
     /// Whether an earlier entry, from index `first` on, freed room on a host that now fits `size`.

@@ -524,3 +524,31 @@ fn a_rollout_waits_for_no_resource_that_has_no_quota() {
         assert_eq!(matches!(fate, Fate::Done(_)), !waits, "{limits:?}, {cpu}, {memory}");
     }
 }
+
+#[test]
+fn a_file_that_is_refused_leaves_one_event_whatever_the_cause() {
+    let refusals = |world: &World| {
+        let all = world.ledger.events_from(0, |it| it.kind == tailbound_ledger::EventKind::Refused);
+        Vec::from_iter(all.map(|it| format!("{}: {}", it.job.unwrap(), it.reason.unwrap())))
+    };
+    let files = [
+        ("scan v1; tasks = 11", "pay/scan: ", "its limit of 10"),
+        ("db v1; replicas = 11", "pay/db: ", "its limit of 10"),
+        ("web v1; expose = { host = 'shop' }", "pay/web: ", "shop belongs to another team"),
+        ("tls v1; expose = { host = 'till', tls = 'cert' }", "pay/tls: ", "no secret named cert"),
+    ];
+    // A server of the last release must end up with the same events.
+    for (version, count) in [(3, files.len()), (2, 0)] {
+        let mut world = World::at_version(version, 2, 8.0);
+        world.set_team("pay", &[Setting::MaxQueued(Some(10))]);
+        world.accept("shop v1; expose = { host = 'shop' }");
+        files.iter().for_each(|it| drop(world.request(submit(&format!("{}; team = 'pay'", it.0)))));
+        let mistake = world.request(Request::Promote { job: "shop".parse().unwrap() });
+        assert!(matches!(mistake, Outcome::Refused(_)), "{mistake:?}");
+        let told = refusals(&world);
+        assert_eq!(told.len(), count, "{told:?}");
+        for (text, (_, job, cause)) in told.iter().zip(files) {
+            assert!(text.starts_with(job) && text.contains(cause), "{text}");
+        }
+    }
+}

@@ -35,7 +35,7 @@ static RESIZING: Mutex<()> = Mutex::const_new(());
 
 pub async fn read(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, scope, .. }): Extension<Cleared>,
 ) -> ApiResult<Json<Cluster>> {
     let members = replica.consensus.members().into_iter().map(|seat| Member {
         name: seat.member.name,
@@ -53,6 +53,8 @@ pub async fn read(
         members: members.collect(),
         expected_servers: ledger.access().servers,
         unerased: ledger.access().unerased.keys().cloned().collect(),
+        hold: ledger.explain_hold(),
+        team: scope.team().cloned(),
     }))
 }
 

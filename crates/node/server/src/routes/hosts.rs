@@ -55,7 +55,7 @@ pub async fn read(
 
 pub async fn usage(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, scope, .. }): Extension<Cleared>,
     Name(name): Name<HostName>,
 ) -> ApiResult<Response> {
     json_aside(move || {
@@ -63,6 +63,7 @@ pub async fn usage(
         let tasks = replica.measurements.survey(&ledger, |survey| views::host_tasks(&survey, host));
         Ok(HostUsage {
             time: replica.hub.now().seconds(),
+            left_out: tasks.iter().filter(|task| !scope.shows(task.job.team())).count(),
             tasks,
             windows: replica.host_usage.of(host.id),
         })

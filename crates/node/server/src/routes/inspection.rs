@@ -100,9 +100,19 @@ pub async fn routes(
     let all = aside(move || choose(&known, find_job(&known, &name)?, &query)).await?;
     let (replicas, asked) = (all.len(), all.len().min(MAX_ASKED));
     let sample = Vec::from_iter((0..asked).map(|at| all[at * replicas / asked]));
-    let reports = ask_for_routes(&replica, &ledger, &sample, period).await;
+    let newest = Vec::from_iter(all.iter().copied().max_by_key(|it| it.task).filter(|_| asked > 1));
+    let ask = async |tasks, period| ask_for_routes(&replica, &ledger, tasks, period).await;
+    let (reports, newest) = tokio::join!(ask(&sample, period), ask(&newest, period));
+    let longest = reports.iter().map(|it| it.period.min(period)).max().unwrap_or_default();
+    let shared = newest.first().map(|it| it.period).filter(|it| !it.is_zero() && *it < longest);
+    let latest = match shared {
+        Some(shared) => ask(&sample, shared).await,
+        None => Vec::new(),
+    };
     json_aside(move || {
+        let correction = correction(&reports, &latest);
         let RouteReport { tasks, period, routes } = reports.into_iter().sum();
+        let scale = correction.unwrap_or(1.0) * replicas as f64 / asked.max(1) as f64;
         Ok(RouteList {
             job,
             seconds: period.as_secs_f64(),
@@ -110,10 +120,21 @@ pub async fn routes(
             asked: asked as u32,
             answered: tasks,
             coverage: f64::from(tasks) / replicas.max(1) as f64,
-            routes: figures(routes, replicas as f64 / asked.max(1) as f64),
+            routes: figures(routes, scale),
+            rate_seconds: correction.and(shared).map(|it| it.as_secs_f64()),
         })
     })
     .await
+}
+
+/// Each replica's rate is over its own life, so the traffic that a new one took from the others is in
+/// their `whole` reports too. This factor gives the rate of the `latest` seconds, in which all of them ran.
+fn correction(whole: &[RouteReport], latest: &[RouteReport]) -> Option<f64> {
+    let tasks = |all: &[RouteReport]| all.iter().map(|it| it.tasks).sum::<u32>();
+    let rate = |all: &[RouteReport]| {
+        all.iter().flat_map(|it| it.routes.0.values()).map(|it| it.rate).sum::<f64>()
+    };
+    (tasks(latest) == tasks(whole) && rate(whole) > 0.0).then(|| rate(latest) / rate(whole))
 }
 
 fn figures(Routes(routes): Routes, scale: f64) -> Vec<RouteFigures> {
@@ -180,4 +201,18 @@ pub async fn usage(
         Ok(JobUsage { job: name, tasks, next })
     })
     .await
+}
+
+#[test]
+fn traffic_that_moved_to_a_new_replica_counts_once() {
+    let reports = |rates: &[f64]| {
+        let of = |rate| tailbound_sketch::RouteRequests { rate, ..Default::default() };
+        let routes = rates.iter().map(|rate| Routes([("GET /".to_owned(), of(*rate))].into()));
+        Vec::from_iter(routes.map(|routes| RouteReport::of((routes, DEFAULT_PERIOD))))
+    };
+    // Two replicas shared 150 a second, until a third joined them 15 s ago.
+    let whole = reports(&[68.75, 68.75, 50.0]);
+    assert_eq!(correction(&whole, &reports(&[50.0; 3])), Some(150.0 / 187.5));
+    assert_eq!(correction(&whole, &reports(&[50.0; 2])), None, "a host did not answer again");
+    assert_eq!(correction(&reports(&[0.0]), &reports(&[0.0])), None);
 }

@@ -85,6 +85,7 @@ pub async fn read(
             unheard: measured.is_none() && figures::is_unheard(job, &recent),
             measured,
             refusal: super::why::history::standing_refusal(&ledger, job),
+            promotion: super::why::history::promotion(&ledger, job),
             notes,
             waits_for: ledger.dependencies(job).iter().map(|it| it.name().clone()).collect(),
             spec: tailbound_jobfile::to_json(job.spec()),

@@ -22,7 +22,7 @@ mod outcome;
 mod plans;
 mod report;
 mod teams;
-mod versions;
+pub mod versions;
 mod volumes;
 mod watch;
 mod why;

@@ -8,7 +8,7 @@ use std::{
 
 use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{
-    BatchReport, CallersReport, Incident, IncidentList, IncidentQuery, PromiseReport, Report,
+    BatchReport, CallersReport, Incident, IncidentList, IncidentQuery, Mark, PromiseReport, Report,
     ReportQuery, Source, TargetReport,
 };
 use tailbound_hierarchy::{
@@ -61,6 +61,10 @@ pub async fn read(
     json_aside(move || {
         let _turn = turn;
         let mut promises = promises(&account, &ledger);
+        for promise in promises.iter_mut().filter(|_| query.job.is_some()) {
+            let (label, reason) = (promise.verdict().into(), promise.misses_in_words());
+            promise.in_words = Some(Mark { label, reason: reason.unwrap_or_default() });
+        }
         if let Some(name) = query.job.filter(|_| promises.is_empty())
             && with_record(ledger, &name).job_named(name.as_str()).is_none()
         {
@@ -200,6 +204,7 @@ fn promise(
         incident_count,
         callers: called.filter(|it| !it.sketch.is_empty() || it.coverage < 1.0).map(callers),
         incidents: incidents.split_off(incident_count.saturating_sub(INCIDENTS_OF_A_JOB)),
+        in_words: None,
     }
 }
 

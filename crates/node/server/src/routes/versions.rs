@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use axum::{Extension, response::Response};
 use tailbound_api::{self as api, JobVersion, VersionCause, VersionState};
-use tailbound_ledger::{Cause, Job, Ledger, Rollout, Served};
+use tailbound_ledger::{Cause, EventKind, Job, Ledger, Rollout, Served};
 use tailbound_model::JobKey;
 use tailbound_planner::{CanaryStanding, Survey};
 
-use super::{find_job, with_record};
+use super::{find_job, why::history::of_present_version, with_record};
 use crate::http::{ApiResult, Cleared, Name, json_aside};
 
 pub async fn history(
@@ -29,10 +29,10 @@ fn versions(ledger: &Ledger, job: &Job) -> Vec<JobVersion> {
     for (task, _) in ledger.tasks_of(job) {
         *tasks.entry(job.version_of(task)).or_default() += 1;
     }
-    tasks.into_iter().rev().map(|(number, tasks)| version(job, number, tasks)).collect()
+    tasks.into_iter().rev().map(|(number, tasks)| version(ledger, job, number, tasks)).collect()
 }
 
-fn version(job: &Job, number: u32, tasks: u32) -> JobVersion {
+fn version(ledger: &Ledger, job: &Job, number: u32, tasks: u32) -> JobVersion {
     let note = job.notes.iter().find(|it| it.version == number);
     let of_runs = job.ran_badly(number).then_some("a task failed, and no run succeeded");
     let failure = job.failure_of(number).or(of_runs);
@@ -49,10 +49,16 @@ fn version(job: &Job, number: u32, tasks: u32) -> JobVersion {
         Rollout::Rolling | Rollout::RollingBack => VersionState::Deploying,
         Rollout::Complete => VersionState::Current,
     };
+    // A batch job's first version has no note.
+    let submission =
+        (note.is_none() && number == job.current.version && job.spec().shape.is_batch())
+            .then(|| of_present_version(ledger, job, &[EventKind::Submitted]));
+    let (time, token) = submission.flatten().map(|it| (it.time, it.token)).unzip();
+    let by = note.and_then(|it| it.by.as_deref()?.rsplit('/').next());
     JobVersion {
         version: number.into(),
-        time: note.map(|it| it.time.seconds()),
-        token: note.and_then(|it| it.by.as_deref()?.rsplit('/').next()).map(Into::into),
+        time: note.map(|it| it.time.seconds()).or(time),
+        token: by.map(Into::into).or(token.flatten()),
         cause: note.map(|it| match it.cause {
             Cause::Submit => VersionCause::Apply,
             Cause::Scale => VersionCause::Scale,

@@ -184,12 +184,39 @@ async fn it_can_show_one_team_and_that_teams_jobs() {
         cluster.client().set_team(team, Default::default()).await.unwrap();
         common::submit(&cluster, &format!("name = '{name}'\nteam = '{team}'\ncommand = ['x']"))
             .await;
+        common::ready_tasks(&cluster, &format!("{team}/{name}"), 1).await;
     }
-    let mut browser = browser(&cluster, cluster.node("server-1").api.as_ref().unwrap(), "/");
+    let url = cluster.node("server-1").api.as_ref().unwrap();
+    let mut browser = browser(&cluster, url, "/");
     browser.shows("ads/banner").await;
     browser.value("team.value = 'pay'; team.dispatchEvent(new Event('change'))");
     browser.until("!document.body.innerText.includes('ads/banner')").await;
     browser.follow("section[data-key='Other jobs']", "pay/till").await;
     browser.until("document.querySelector('h1').innerText.includes('pay/till')").await;
     browser.shows("hollow-").await;
+    // Only its exact name finds a job whose refusal is not among the last ten.
+    for number in 0..11 {
+        let huge = format!("name = 'huge-{number}'\nteam = 'pay'\n{PROMISE}\ncpu = 900");
+        cluster.client().apply(&common::job(&cluster, &huge), None).await.unwrap_err();
+    }
+    browser.open(&format!("{url}/#/?find=huge-0"));
+    browser.shows("pay/huge-0").await;
+
+    let line = "token create pay --role reader --team pay --json";
+    let token = common::cli::run(cluster.command(), line, "").exits(0).json()["token"].take();
+    browser.open(&format!("{url}/#/job/ads%2Fbanner?token={}", token.as_str().unwrap()));
+    browser.shows("this token is for the team pay; this needs one for the team ads").await;
+    assert_eq!(browser.value("warning.hidden"), true);
+    let host = cluster.client().job("ads/banner").await.unwrap().tasks.remove(0).host.unwrap();
+    for (page, text) in [
+        ("?find=a/b", "Hosts found"),
+        ("", "The team pay"),
+        (&format!("host/{host}"), "1 task of other teams is left out"),
+    ] {
+        browser.open(&format!("{url}/#/{page}"));
+        browser.shows(text).await;
+    }
+    browser.value("document.querySelector('#sign-out').click()");
+    browser.shows("Sign in").await;
+    assert_eq!(browser.value("team.length + sessionStorage.length"), 0);
 }

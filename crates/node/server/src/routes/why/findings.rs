@@ -28,6 +28,7 @@ pub fn summary(survey: &Survey, job: &Job) -> String {
         Some(state) => {
             let cause = Hearsay::about(survey, job).cause_of_lateness(job);
             let cause = cause.map(|cause| format!("; {cause}")).unwrap_or_default();
+            let state = state.to_string().replace('_', " ");
             return format!("{name}'s promise is {state}: {}{cause}", assessment.reason);
         }
         None if job.stopped => return format!("{name} was stopped"),

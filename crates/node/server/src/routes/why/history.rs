@@ -55,6 +55,22 @@ pub fn standing_refusal(ledger: &Ledger, job: &Job) -> Option<Event> {
     stop.is_none().then(|| views::event(refusal))
 }
 
+/// The last of these `kinds` of event that the job has had since it got its present version.
+pub fn of_present_version(ledger: &Ledger, job: &Job, kinds: &[EventKind]) -> Option<Event> {
+    let name = job.name().as_str();
+    let is_wanted = |event: &EventRef| event.job == Some(name) && kinds.contains(&event.kind);
+    let last = ledger.events_about(&[Topic::Job(name)], 0, is_wanted).next_back();
+    last.filter(|event| event.index >= job.declared_index).map(views::event)
+}
+
+/// The end of the present version's canary stage.
+pub fn promotion(ledger: &Ledger, job: &Job) -> Option<Event> {
+    job.spec().canary?;
+    // Its submission ends the search.
+    of_present_version(ledger, job, &[EventKind::Submitted, EventKind::Promoted])
+        .filter(|event| event.kind == EventKind::Promoted.name())
+}
+
 /// The newest of the job's events that explain it, oldest first.
 pub fn decisions(ledger: &Ledger, name: &JobKey, only: Option<&HostName>) -> Vec<Event> {
     let own = JobEvents::of(ledger, name);
