@@ -148,7 +148,7 @@ async function found(typed, team, { promises, refusals }, jobs, hosts) {
 
 /** @type {(fleet: Fleet, team: string | undefined) => HTMLElement} */
 function totals({ promises, harvest, hosts, tasks, committed, budget, leader }, team) {
-  const [own, shared] = team ? [` for ${team}`, ", whole cluster"] : ["", ""];
+  const [own, shared] = team ? [` for ${team}`, ", all teams"] : ["", ""];
   const count = (/** @type {string} */ state) => promises.filter((promise) => promise.state === state).length;
   const rest = ["over_rate", "unmeasured", "probation"]
     .filter(count)

@@ -32,7 +32,7 @@ export function rolloutSection({ rollout, promotion }) {
   if (!rollout || rollout.state === "failed") return [];
   if (rollout.canary) return [section("Rollout", ...comparison(rollout.canary))];
   const facts = [
-    promotion && `its canary was promoted at ${moment(promotion.time)}: ${promotion.reason}`,
+    promotion && `its canary was promoted at ${moment(promotion.time)} (${promotion.reason})`,
     rollout.state !== "complete" && rollout.reason,
   ].filter(Boolean);
   const standing = html("p", {}, `Version ${rollout.version} `, badge(rollout.state), ` ${facts.join("; ")}`);

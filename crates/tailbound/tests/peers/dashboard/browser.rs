@@ -45,6 +45,8 @@ impl Browser {
             .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"))
             .arg(format!("--user-data-dir={}", home.path().join("profile").display()))
             .env("HOME", home.path())
+            // Pages give times in the browser's zone.
+            .env("TZ", "UTC")
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::null())

@@ -26,6 +26,7 @@ async fn it_shows_the_slow_route_the_callers_view_and_a_canary() {
     let _load = Client::start(plan, vec![cluster.node("gateway-1").http.unwrap()]);
     browser.until(&section_has("Rollout", r"2 \(canary\)\s+[1-9][^]*1 \(old\)\s+[1-9]")).await;
     browser.until(&section_has("Versions", r#"canary\s+1\s+env.BUILD = "<img>""#)).await;
+    browser.until("document.querySelector('.mark').innerText.startsWith('canary')").await;
     cluster.client().rollback("shop", None).await.unwrap();
 
     let is_first = section_has("Routes", r"misses\s+GET \/search.*100%[^]*GET \/<img>");

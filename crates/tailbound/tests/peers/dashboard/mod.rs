@@ -206,7 +206,7 @@ async fn it_can_show_one_team_and_that_teams_jobs() {
     let token = common::cli::run(cluster.command(), line, "").exits(0).json()["token"].take();
     browser.open(&format!("{url}/#/job/ads%2Fbanner?token={}", token.as_str().unwrap()));
     browser.shows("this token is for the team pay; this needs one for the team ads").await;
-    assert_eq!(browser.value("warning.hidden"), true);
+    browser.until("warning.hidden").await;
     let host = cluster.client().job("ads/banner").await.unwrap().tasks.remove(0).host.unwrap();
     for (page, text) in [
         ("?find=a/b", "Hosts found"),

@@ -34,6 +34,8 @@ async fn a_breach_on_two_hosts_stays_in_view_after_its_target_is_raised() {
     browser.shows("2 of 2 replicas stay over target").await;
     browser.until("document.querySelector('section[data-key^=Breaches] tbody tr')").await;
 
+    browser.until(r"/this period: missed\s.* to slow missed/.test(document.body.innerText)").await;
+
     common::submit(&cluster, &job("5 s")).await;
     browser.shows("target of 20 ms or 5,000 ms").await;
     let report = cluster.client().report(ReportQuery::default()).await.unwrap().promises.remove(0);
