@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use tailbound_guard::{Guard, Watched};
+use tailbound_hierarchy::FleetTime;
 use tailbound_isolation::{Isolation, TaskGroup, TaskKey};
 use tailbound_lifecycle::{Company, Exit, Lack, Memo, Overrun, Ports, Reached};
 use tailbound_model::{JobId, Memory, Millicores, Mono, Resources, Secret, TaskId};
@@ -214,8 +215,8 @@ impl Residents {
         self.strays.is_empty()
     }
 
-    /// `second` is the fleet's present one.
-    pub fn remember(&mut self, task: TaskId, memo: Memo, second: u64) -> anyhow::Result<()> {
+    pub fn remember(&mut self, task: TaskId, memo: Memo, time: FleetTime) -> anyhow::Result<()> {
+        let second = time.second(clock::now());
         let resident = self.residents.entry(task).or_insert_with(|| {
             let token = Secret::new(tailbound_ingest::new_token());
             let group = self.isolation.task(launch::key(task, &memo.assignment));

@@ -97,10 +97,19 @@ fn receiver(
     }
 }
 
+/// Takes over what earlier agents had counted. The spool sends their deltas, and the guard the rest.
+fn take_counts(
+    folder: &Folder,
+    own: tailbound_model::Incarnation,
+    uplink: &tailbound_hierarchy::Uplink,
+) -> std::io::Result<(Spool, Stashed)> {
+    let mut stashed = stash::place(folder).as_deref().map(Stashed::read).unwrap_or_default();
+    Ok((Spool::start(folder.unsent(), own, uplink.clone(), stashed.deltas.take())?, stashed))
+}
+
 async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::Result<()> {
     let (Node { identity, dir }, has_new_key) = enrol(&options).await?;
-    let host = identity.name().clone();
-    let cluster = identity.authority_pem().to_string();
+    let (host, cluster) = (identity.name().clone(), identity.authority_pem().to_string());
     let folder = find_folder(&options, &host, &cluster)?;
     predecessor::check_gone(&folder, &host, |it| it == cluster)?;
     let (_lock, earlier) = take_folder(&folder, &cluster).await?;
@@ -130,9 +139,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let turns = uplink::Turns::default();
     let (uplink, queries) = uplink::start(identity, options.relays.clone(), hello, turns.clone())?;
     tokio::spawn(machine.follow(uplink.clone()));
-    let stash = stash::place(&folder);
-    let mut stashed = stash.as_deref().map(Stashed::read).unwrap_or_default();
-    let spool = Spool::start(folder.unsent(), incarnation, uplink.clone(), stashed.deltas.take())?;
+    let (spool, stashed) = take_counts(&folder, incarnation, &uplink)?;
 
     let listen = ports::span_address(otlp.port);
     let (guard, evictions) = Guard::start(tailbound_guard::Config {
@@ -143,7 +150,6 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         otlp: receiver(&options, &folder, listen),
         adopting,
         speeds: folder.speeds(),
-        stash,
         stashed,
         ticked: Box::new(keeper::lease_renewal(&folder)?),
     })

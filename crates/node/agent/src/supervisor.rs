@@ -465,9 +465,7 @@ impl Supervisor {
         let Parts { lifecycle, residents, uplink, metrics, prober, guard, folder, .. } =
             &mut self.parts;
         match action {
-            Action::Remember(memo) => {
-                residents.remember(task, *memo, uplink.clock().second(clock::now()))?;
-            }
+            Action::Remember(memo) => residents.remember(task, *memo, uplink.clock())?,
             Action::Release { .. } => {
                 residents.ensure_watched(task, clock::now());
                 self.keeper.send(Request::Release(task));

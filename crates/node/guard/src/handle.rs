@@ -45,9 +45,7 @@ pub struct Config {
     /// The file that keeps what best-effort jobs use when they are free, for the keeper and the next agent.
     /// The guard keeps `learned`, `spikes` and `spike-subjects` beside it.
     pub speeds: PathBuf,
-    /// A file in memory that keeps the latest counts through a crash, if there is a place for one.
-    pub stash: Option<PathBuf>,
-    /// What the last agent left there.
+    /// The last agent's latest counts, and the place for this one's.
     pub stashed: Stashed,
     /// Called on the control thread each time that it has set the limits of every task.
     pub ticked: Ticked,
@@ -171,13 +169,12 @@ impl Guard {
             adopting,
             speeds,
             ticked,
-            stash,
             stashed,
         } = config;
         let receiver = Arc::new(Receiver::start(otlp)?);
         receiver.recall(&stashed.exports);
         let open = stashed.windows().to_vec();
-        let stash = Stash::new(stash, incarnation, uplink.clone(), stashed);
+        let stash = Stash::new(incarnation, uplink.clone(), stashed);
         let (commands, inbox) = mpsc::sync_channel(MAX_COMMANDS);
         let (evict, evictions) = tokio::sync::mpsc::channel(MAX_EVICTIONS);
         let published =

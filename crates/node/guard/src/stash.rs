@@ -59,6 +59,8 @@ struct Entry {
 /// What the last agent had stashed when it ended.
 #[derive(Debug, Default)]
 pub struct Stashed {
+    /// Without one, nothing is stashed.
+    path: Option<PathBuf>,
     /// Its start and its deltas, which the caller must keep and send.
     pub deltas: Option<(Incarnation, Vec<Unsent>)>,
     loose: Loose,
@@ -75,7 +77,7 @@ impl Stashed {
         let mut bytes = Vec::new();
         let file = File::options().read(true).custom_flags(flags).open(path).ok().filter(is_own);
         file.and_then(|mut file| io::copy(&mut file, &mut bytes).ok());
-        Self::decode(&bytes).unwrap_or_default()
+        Self { path: Some(path.into()), ..Self::decode(&bytes).unwrap_or_default() }
     }
 
     /// Reads up to an entry that a crash has cut short, whose effect never came.
@@ -115,9 +117,9 @@ struct Writer {
 }
 
 impl Writer {
-    fn new(path: Option<PathBuf>, start: Incarnation, earlier: Stashed) -> Self {
+    fn new(start: Incarnation, earlier: Stashed) -> Self {
         let mut this = Self {
-            path,
+            path: earlier.path,
             start,
             file: None,
             is_failing: false,
@@ -212,14 +214,9 @@ pub(crate) struct Stash {
 
 impl Stash {
     /// Takes over what the `earlier` agent had put in no delta. The caller must count its windows as open.
-    pub fn new(
-        path: Option<PathBuf>,
-        start: Incarnation,
-        uplink: Uplink,
-        earlier: Stashed,
-    ) -> Self {
+    pub fn new(start: Incarnation, uplink: Uplink, earlier: Stashed) -> Self {
         earlier.loose.attempts.iter().for_each(|&(succeeded, cpu)| uplink.attempt(succeeded, cpu));
-        let writer = Writer::new(path, start, earlier);
+        let writer = Writer::new(start, earlier);
         Self { uplink, writer: Arc::new(Mutex::new(writer)) }
     }
 

@@ -25,7 +25,7 @@ fn found(stashed: &Stashed) -> (u64, usize, usize) {
 fn writer() -> (tempfile::TempDir, PathBuf, Writer) {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("stash");
-    (folder, path.clone(), Writer::new(Some(path), Incarnation(7), Stashed::default()))
+    (folder, path.clone(), Writer::new(Incarnation(7), Stashed::read(&path)))
 }
 
 #[test]
@@ -48,7 +48,7 @@ fn an_agent_that_dies_at_once_passes_on_what_it_had_taken_over() {
     let (_folder, path, mut first) = writer();
     first.add(Loose { attempts: vec![(true, Duration::ZERO)], ..requests(5) }, Some(11));
     for start in 8..11 {
-        Writer::new(Some(path.clone()), Incarnation(start), Stashed::read(&path));
+        Writer::new(Incarnation(start), Stashed::read(&path));
     }
     let last = Stashed::read(&path);
     assert_eq!((found(&last), last.loose.attempts.len()), ((5, 0, 1), 1));
