@@ -82,6 +82,9 @@ pub struct Course {
     /// What was seen of the program that its present one replaces, or has replaced.
     #[serde(default)]
     pub habits: Habits,
+    /// See [`Ledger::is_control`].
+    #[serde(default)]
+    pub(crate) control: Option<TaskId>,
 }
 
 /// What an old program's replicas did during a rollout, to which the new one's are held.

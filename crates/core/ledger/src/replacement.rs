@@ -293,7 +293,7 @@ impl Ledger {
             let is_starting = task.restarts == 0
                 && self.track(task).last_ready.is_none()
                 && since.since(task.since) < STARTING;
-            if task.was_ready() || is_starting {
+            if (task.was_ready() || is_starting) && !self.is_control(task) {
                 let (reason, stage) = (Reason::Draining, Stage::Serving);
                 let replacement = Replacement { reason, stage, since, holds_drain: true };
                 self.progress.replacements.insert(task.outgoing(), replacement);

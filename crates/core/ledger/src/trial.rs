@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, TaskId};
 use tailbound_wire::Totals;
 
-use crate::{Cause, Conflict, Job, Ledger, Release, Steady};
+use crate::{Cause, Conflict, Job, Ledger, Release, Steady, Task, events::bounded};
 
 /// For this long after its rollout, a program fails if it crashes more than the one before.
 const CRASH_WATCH: Duration = Duration::from_secs(3600);
@@ -31,6 +31,10 @@ pub struct Watch {
     pub old_lives: Lives,
     /// Whether that program was last seen to break the promise, and this one has yet to keep it.
     pub is_excused: bool,
+    /// Whether a control was tried, and could show nothing.
+    pub lacks_control: bool,
+    /// The version that brought it.
+    pub first: u32,
 }
 
 /// What a program's requests have shown.
@@ -69,6 +73,8 @@ pub struct Scores {
     pub beside: Totals,
     /// The replicas on both sides.
     pub replicas: BTreeMap<TaskId, Score>,
+    /// The control, if there is one.
+    pub control: Option<(TaskId, Score)>,
 }
 
 /// One replica's part in those.
@@ -84,6 +90,8 @@ pub struct Score {
     pub own: Totals,
     /// The old replicas' requests in its lifetime.
     pub beside: Totals,
+    /// Its requests since a control last came or went, with no excuse that a control would share.
+    pub tried: Totals,
 }
 
 impl Release {
@@ -97,6 +105,11 @@ impl Ledger {
     /// The counts of the job's comparison, if one is under way.
     pub fn scores(&self, job: &Job) -> Option<&Scores> {
         self.progress.scores.get(&job.id).map(|it| &**it)
+    }
+
+    /// Whether `task` runs an earlier program beside one on trial, for comparison. It fills no place.
+    pub fn is_control(&self, task: &Task) -> bool {
+        self.job(task.job).is_some_and(|job| self.course(job).control == Some(task.id))
     }
 
     /// Whether crashes and failed checks can still fail the job's program.
@@ -138,8 +151,8 @@ impl Ledger {
         // A program that nothing has tried hands on what it was to be compared with.
         let Watch { has_served, baseline, .. } = job.current.watch();
         let baseline = if has_served { Totals::default() } else { baseline };
-        let watch = Watch { proof, counts_crashes: true, baseline, ..Watch::default() };
-        Some(Arc::new(watch))
+        let first = next.version;
+        Some(Arc::new(Watch { proof, counts_crashes: true, baseline, first, ..Watch::default() }))
     }
 
     pub(crate) fn note_scores(
@@ -160,6 +173,14 @@ impl Ledger {
 }
 
 impl Job {
+    /// Marks the version that brought the present program as failed, whatever scales have followed.
+    pub(crate) fn blame_first_version(&mut self, reason: &str) {
+        let first = self.current.watch().first;
+        for note in Arc::make_mut(&mut self.notes).iter_mut().filter(|it| it.version == first) {
+            note.failure.get_or_insert_with(|| bounded(reason).into());
+        }
+    }
+
     /// The present program has failed its trial. The one that is put back would share its fate in an
     /// outage, so that one can fail in turn only if it never served, and one before it did.
     pub(crate) fn end_earlier_trials(&mut self) {

@@ -51,6 +51,8 @@ pub const ADDED: &[Added] = &[
     (3, "Progress", "scores"),
     (3, "RolloutChange", "Score"),
     (3, "RolloutChange", "Condemn"),
+    (3, "Grant", "control"),
+    (3, "Course", "control"),
     (3, "Ties", "silent_proxies"),
     (3, "EventKind", "ProxySilent"),
     (3, "EventKind", "ProxyCleared"),

@@ -57,9 +57,13 @@ impl Ledger {
         if predecessor.is_some_and(|task| !host.can_bequeath(task)) {
             return Err(Conflict::Task);
         }
-        let release = job.release_at(grant.index);
-        let charge =
-            release.size() - predecessor.map_or_else(Resources::default, |task| task.charge);
+        let release = match grant.control {
+            Some(version) => job.good.iter().find(|it| it.version == version),
+            None => Some(job.release_at(grant.index)),
+        };
+        let release = release.ok_or(Conflict::Job)?;
+        let (revision, size) = (release.revision, release.size());
+        let charge = size - predecessor.map_or_else(Resources::default, |task| task.charge);
         admit(host, charge, grant.measurement_age_ms)?;
         let awaited = grant.inherits.or(grant.follows.map(|task| task.task));
         self.check_home(job, (grant.index, host), awaited)?;
@@ -70,7 +74,12 @@ impl Ledger {
             self.dismiss_successors(before);
         }
         let id = self.new_task_ids(1);
+        if grant.control.is_some() {
+            self.course_mut(grant.job).control = Some(id);
+        }
         let mut task = Task {
+            revision,
+            size,
             charge,
             intent: awaited.map_or(Intent::Run, Intent::Wait),
             measurement_age_ms: grant.measurement_age_ms,

@@ -311,8 +311,10 @@ impl Ledger {
         });
         // A lost replica that was scaled away must not count again if its place comes back.
         let places = self.jobs[&id].current.replicas;
+        let control = self.course(&self.jobs[&id]).control;
         self.stop_tasks(id, |task, host| {
             to_batch
+                || Some(task.id) == control && task.revision != release.revision
                 || task.batch
                 || task.is_stopping()
                 || matches!(task.intent, Intent::Wait(_))
@@ -332,7 +334,7 @@ impl Ledger {
             self.end_course(id);
         } else {
             let course = self.course_mut(id);
-            course.completed = None;
+            (course.completed, course.control) = (None, None);
             course.bar.take_if(|_| cause == Cause::Rollback);
             if cause == Cause::Rollback && release.spec.template != job.spec().template {
                 course.habits = Default::default();
@@ -435,6 +437,7 @@ impl Ledger {
         let bytes_before = job.spec_bytes();
         let (kind, reason) = if let Some(reason) = failure {
             if was_never_good {
+                job.blame_first_version(reason);
                 job.drop_program(&job.current.spec.clone());
                 if cluster_version >= 2 {
                     job.drop_template();
@@ -479,6 +482,7 @@ impl Ledger {
             return Err(Conflict::Job);
         }
         let job = self.job_mut(id);
+        job.blame_first_version(reason);
         // It stays the version to put back if a later one fails, for the same reason that it runs on.
         let template = job.spec().template.clone();
         for release in job.good.iter_mut().chain([&mut job.current]) {

@@ -234,4 +234,7 @@ pub struct Grant {
     /// The services on the host whose trouble the replica cannot make worse.
     #[serde(default)]
     pub despite: Box<[JobId]>,
+    /// The good version that it runs instead, as the control in the present one's trial.
+    #[serde(default)]
+    pub control: Option<u32>,
 }

@@ -1,6 +1,7 @@
 //! Finds committed room: which hosts may take a replica, which of them should, and the grants.
 
 mod choose;
+mod control;
 mod excess;
 mod fit;
 mod headroom;
@@ -11,6 +12,7 @@ mod staff;
 mod walk;
 
 pub(crate) use choose::{Query, choose_hosts};
+pub(crate) use control::grant_control;
 pub(crate) use excess::is_excess;
 pub(crate) use fit::{USE_TOLERANCE, Urgency, fixed_ports};
 pub(crate) use neighbours::Spikes;

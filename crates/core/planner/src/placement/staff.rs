@@ -51,6 +51,7 @@ impl Opening {
             follows: None,
             replaces,
             reason,
+            control: None,
         }
     }
 }

@@ -9,6 +9,7 @@ mod autoscale;
 mod bouts;
 mod canary;
 mod closed;
+mod control;
 mod depend;
 mod habits;
 mod lives;
@@ -225,6 +226,7 @@ fn pace_of(survey: &Survey, roster: &Roster) -> Pace {
     if is_replacing
         || roster.filled().any(is_ailing)
         || !roster.is_settled()
+        || roster.control.is_some()
         || !roster.is_staffed()
         || survey.has_late_proxy(job)
     {

@@ -32,8 +32,9 @@ impl Planner {
                 failure,
             })
         };
-        if let Some(change) = roster.end_of_trial(survey) {
-            return step(transaction, change);
+        self.try_program(survey, transaction, roster);
+        if !transaction.is_empty() {
+            return;
         }
         let failure = match job.rollout {
             Rollout::Complete => return self.retry_replacement(survey, transaction, roster),

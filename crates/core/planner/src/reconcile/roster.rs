@@ -20,6 +20,8 @@ pub(super) struct Roster<'a> {
     /// For each place, the replica that fills it.
     pub(super) holders: Vec<Option<Replica<'a>>>,
     pub(super) surplus: Vec<(Replica<'a>, Reason)>,
+    /// A replica of an earlier program, with which one on trial is compared.
+    pub(super) control: Option<Replica<'a>>,
     /// How the surplus replicas do under traffic, or did before they were stopped.
     pub(super) bar: Option<Bar>,
     /// Whether any of them has traffic now.
@@ -90,7 +92,8 @@ fn reason_to_leave(survey: &Survey, job: &Job, replica: Replica, is_short: bool)
 impl<'a> Roster<'a> {
     pub(super) fn new(survey: &Survey<'a>, job: &'a Job) -> Self {
         let mut holders = vec![None::<Replica>; job.current.replicas as usize];
-        let (mut surplus, replicas) = (Vec::new(), survey.replicas(job));
+        let (mut surplus, mut replicas) = (Vec::new(), survey.replicas(job));
+        let control = replicas.extract_if(.., |it| survey.ledger.is_control(it.task)).last();
         let is_short = replicas.iter().any(Replica::is_suffering);
         for replica in replicas {
             if let Some(reason) = reason_to_leave(survey, job, replica, is_short) {
@@ -125,8 +128,9 @@ impl<'a> Roster<'a> {
                 .filter(|(it, why)| !why.is_unheard() && !job.is_canary(it.task))
                 .map(|(it, _)| it),
         );
-        let evidence = Evidence::gather(survey, job, [&new, &old], bar);
-        Self { job, holders, surplus, bar, has_traffic: count > 0, old_listened: false, evidence }
+        let evidence = Evidence::gather(survey, job, ([&new, &old], control.as_ref()), bar);
+        let (has_traffic, old_listened) = (count > 0, false);
+        Self { job, holders, surplus, control, bar, has_traffic, old_listened, evidence }
     }
 
     pub(super) fn filled(&self) -> impl Iterator<Item = &Replica<'a>> {

@@ -1,6 +1,6 @@
 //! Watches a program that has rolled out, until it is proved or turns out worse than the one before.
 
-use tailbound_ledger::{Change, Intent, Job, Proof, Rollout, RolloutChange, Transaction};
+use tailbound_ledger::{Change, Intent, Job, Proof, Release, Rollout, RolloutChange, Transaction};
 use tailbound_model::grouped;
 
 use super::{
@@ -41,11 +41,28 @@ impl Roster<'_> {
             && crashes_more(lives, self.evidence.watch.old_lives)
     }
 
-    /// The change that fails the job's program, if it has rolled out and has since turned out worse.
+    /// Whether the program has rolled out, and there is an earlier one to put back.
+    pub(super) fn can_go_back(&self) -> bool {
+        let job = self.job;
+        // A move to other hosts is undone first.
+        let has_stayed =
+            |it: &Release| job.rollout == Rollout::Complete || it.spec.require == job.spec().require;
+        job.previous_template().and(self.evidence.watch.since).is_some()
+            && job.stable().is_some_and(has_stayed)
+    }
+
+    /// The evidence that it cannot stay up, whatever the cause.
+    pub(super) fn crashes(&self, survey: &Survey) -> Option<String> {
+        let early = self.early_crashes(survey).filter(|_| self.is_new_template(survey));
+        early.or_else(|| self.late_crashes(survey))
+    }
+
+    /// The change that fails a program with no control, if it has turned out worse since its rollout.
     pub(super) fn end_of_trial(&self, survey: &Survey) -> Option<Change> {
         let (job, ledger) = (self.job, survey.ledger);
         let (id, version) = (job.id, job.current.version);
-        if let Some(failure) = self.early_crashes(survey) {
+        let is_unexcused = |_: &String| !survey.excuses_crashes(job);
+        if let Some(failure) = self.early_crashes(survey).filter(is_unexcused) {
             return Some(Change::Rollout(match (ledger.cluster_version(), job.rollout) {
                 (1, _) | (_, Rollout::Complete) if !self.is_new_template(survey) => {
                     RolloutChange::Settle { job: id, version, failure: Some(failure) }
@@ -53,12 +70,9 @@ impl Roster<'_> {
                 _ => RolloutChange::FailWatch { job: id, version, failure },
             }));
         }
-        job.previous_template().and(self.evidence.watch.since)?;
-        // A move to other hosts is undone first.
-        job.stable().filter(|it| {
-            job.rollout == Rollout::Complete || it.spec.require == job.spec().require
-        })?;
-        let failure = self.worse_requests().or_else(|| self.late_crashes(survey))?;
+        self.can_go_back().then_some(())?;
+        let crashes = || self.late_crashes(survey).filter(is_unexcused);
+        let failure = self.worse_requests().or_else(crashes)?;
         Some(Change::Rollout(match job.has_volumes() {
             true => {
                 let failure = format!(
@@ -79,7 +93,7 @@ impl Roster<'_> {
             && job.stable().is_some_and(|it| it.spec.template != job.spec().template)
     }
 
-    fn worse_requests(&self) -> Option<String> {
+    pub(super) fn worse_requests(&self) -> Option<String> {
         let is_open =
             self.evidence.watch.proof == Proof::Unproved && !self.evidence.watch.is_excused;
         (is_open && self.evidence.of_program() == Case::Worse)
@@ -97,8 +111,7 @@ impl Roster<'_> {
             }
             _ => ledger.fails_its_watch(job, |task| ledger.cannot_stay_up(task)),
         };
-        (fails && !survey.excuses_crashes(job))
-            .then(|| self.filled().find_map(|it| self.crash_loop(survey, it)))?
+        fails.then(|| self.filled().find_map(|it| self.crash_loop(survey, it)))?
     }
 
     /// The evidence that the program crashes or fails its checks, in most of the places that it had at
@@ -109,19 +122,13 @@ impl Roster<'_> {
             return None;
         }
         let evidence = |replica: &Replica| {
-            let Replica { task, host, .. } = replica;
-            let loops = ledger.cannot_stay_up(task)
+            let loops = ledger.cannot_stay_up(replica.task)
                 && survey.lives_of(replica).crashes > 0
                 && self.evidence.watch.old_lives.crashes == 0;
-            if loops || self.has_begun_to_crash(survey, replica) {
-                return self.crash_loop(survey, replica);
+            match loops || self.has_begun_to_crash(survey, replica) {
+                true => self.crash_loop(survey, replica),
+                false => self.unready(survey, replica),
             }
-            let is_known = is_heard(survey, replica) && is_up_to_date(survey, replica);
-            let has_left = survey.since(host.registered) > super::verdict::deadline(job);
-            (is_known && has_left && stays_down(survey, replica)).then(|| {
-                let cause = task.trouble().map(|it| format!(": {it}")).unwrap_or_default();
-                format!("task {} on {} is no longer ready{cause}", task.id, host.name())
-            })
         };
         let had = job.stable().filter(|_| job.rollout != Rollout::Complete);
         let had = had.map_or(u32::MAX, |it| it.replicas).min(job.current.replicas);
@@ -132,7 +139,23 @@ impl Roster<'_> {
             failing += u32::from(found.is_some() || self.has_begun_to_crash(survey, replica));
             first = first.or(found);
         }
-        first.filter(|_| 2 * failing > had && !survey.excuses_crashes(job))
+        first.filter(|_| 2 * failing > had)
+    }
+
+    /// The evidence that the replica keeps exiting, or has ceased to pass its check.
+    pub(super) fn downfall(&self, survey: &Survey, replica: &Replica) -> Option<String> {
+        let loops = survey.ledger.cannot_stay_up(replica.task);
+        loops.then(|| self.crash_loop(survey, replica)).flatten().or(self.unready(survey, replica))
+    }
+
+    fn unready(&self, survey: &Survey, replica: &Replica) -> Option<String> {
+        let Replica { task, host, .. } = replica;
+        let is_known = is_heard(survey, replica) && is_up_to_date(survey, replica);
+        let has_left = survey.since(host.registered) > super::verdict::deadline(self.job);
+        (is_known && has_left && stays_down(survey, replica)).then(|| {
+            let cause = task.trouble().map(|it| format!(": {it}")).unwrap_or_default();
+            format!("task {} on {} is no longer ready{cause}", task.id, host.name())
+        })
     }
 }
 
@@ -144,8 +167,8 @@ impl<'a> Survey<'a> {
             Proof::Worse => return Some("its program has failed its trial".into()),
             Proof::Proved | Proof::Unjudged => return None,
         }
-        let (evidence, needed) =
-            (Roster::new(self, job).evidence, requests_needed(quantile_of(job)?));
+        let (Roster { evidence, control, .. }, needed) =
+            (Roster::new(self, job), requests_needed(quantile_of(job)?));
         evidence.watch.proof.eq(&Proof::Unproved).then_some(())?;
         let seen = evidence.all();
         let lack = match seen.requests < needed {
@@ -161,6 +184,9 @@ impl<'a> Survey<'a> {
             Some(_) if job.has_volumes() => ", and it is marked as failed if it does worse",
             Some(_) => ", and it is rolled back if it does worse",
         };
-        Some(format!("{lack}{fate}"))
+        let control = control.map(|Replica { task, .. }| {
+            format!("; task {} runs version {} for comparison", task.id, job.version_of(task))
+        });
+        Some(format!("{lack}{fate}{}", control.unwrap_or_default()))
     }
 }

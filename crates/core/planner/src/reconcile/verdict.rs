@@ -85,7 +85,7 @@ impl Roster<'_> {
         let sides = self.evidence.sides(replica).filter(|(new, _)| new.missed > 0);
         match sides.filter(|_| !replica.is_breaching()) {
             Some((new, old)) => {
-                let figures = trial::describe(&new, &old);
+                let figures = trial::describe(&new, &old, "the old replicas");
                 format!("at task {} on {}, {figures}", replica.task.id, replica.host.name())
             }
             None => assess::describe(replica),

@@ -13,6 +13,8 @@ const LIKELY: f64 = 6.0;
 const SUSPICIOUS: f64 = 2.0;
 /// One stall makes many requests miss together, and the floor takes seconds to end a breach.
 const WORSE_SECONDS: u32 = 5;
+/// A replica that has been through an outage may need this long to reconnect, and a control does not.
+pub(crate) const CONTEST_SECONDS: u32 = 10;
 /// A good run must last for so many seconds with requests to show a recovery.
 const RECOVERY_SECONDS: u32 = 4;
 /// Failures matter from this share of the misses that the promise allows.
@@ -126,6 +128,17 @@ pub(crate) fn judge(new: &Totals, old: &Totals, quantile: Quantile) -> Case {
         SUSPICIOUS.. => Case::Suspected,
         _ => proof(new, old, quantile),
     }
+}
+
+/// Whether one side breaks the promise and does worse than the `other`, in the same seconds. Only the
+/// other's own requests can show that it does not share the trouble, so it must have had enough.
+pub(crate) fn is_clearly_worse(it: &Totals, other: &Totals, quantile: Quantile) -> bool {
+    let differs = |bad: fn(&Totals) -> u64| {
+        surprise((bad(it), it.requests), (bad(other), other.requests)) >= LIKELY
+    };
+    it.bad_seconds >= CONTEST_SECONDS
+        && judge(it, other, quantile) >= Case::Likely
+        && (differs(|it| it.failed) || differs(|it| it.missed))
 }
 
 fn proof(new: &Totals, old: &Totals, quantile: Quantile) -> Case {

@@ -11,6 +11,7 @@ use tailbound_wire::Totals;
 use super::{
     HEDGED_TAIL,
     compare::{Case, LEAST_REQUESTS, baseline, judge, requests_needed},
+    control::{self, Contest},
     describe,
     excuse::{Reading, has_batch_work},
     quantile_of,
@@ -42,7 +43,7 @@ impl Evidence {
     pub(crate) fn gather(
         survey: &Survey,
         job: &Job,
-        [new, old]: [&[&Replica]; 2],
+        ([new, old], control): ([&[&Replica]; 2], Option<&Replica>),
         bar: Option<Bar>,
     ) -> Self {
         let (watch, quantile) = (job.current.watch(), quantile_of(job));
@@ -64,7 +65,7 @@ impl Evidence {
         if replaces_a_program && job.stable().is_some() {
             evidence.watch.is_excused = bar == Some(Bar::Breached);
         }
-        evidence.count(survey, job, [new, old], quantile);
+        evidence.count(survey, job, ([new, old], control), quantile);
         let scores = evidence.scores.as_ref();
         if let Some(it) = scores
             .filter(|_| replaces_a_program && old.iter().any(|it| runs_another_program(job, it)))
@@ -93,13 +94,15 @@ impl Evidence {
         &mut self,
         survey: &Survey,
         job: &Job,
-        [new, old]: [&[&Replica]; 2],
+        ([new, old], control): ([&[&Replica]; 2], Option<&Replica>),
         quantile: Quantile,
     ) {
         let logged = survey.ledger.scores(job).filter(|it| it.revision == job.current.revision);
         let begun = Scores { revision: job.current.revision, ..Scores::default() };
         let mut scores = logged.cloned().unwrap_or(begun);
-        let before = std::mem::take(&mut scores.replicas);
+        control::follow(&mut scores, control);
+        let mut before = std::mem::take(&mut scores.replicas);
+        before.extend(scores.control);
         let counts_hedges = survey.since(scores.at) >= WINDOW;
         let mut read = |replica: &Replica, is_old: bool| {
             let mut score = before.get(&replica.task.id).copied().unwrap_or_default();
@@ -134,7 +137,7 @@ impl Evidence {
             it.measured.is_some()
                 && (self.watch.proof != Proof::Unproved || runs_another_program(job, it))
         });
-        let mut is_urgent = false;
+        let (mut is_urgent, mut readings) = (false, Vec::new());
         for replica in new {
             let (mut score, more) = read(replica, false);
             let reading = Reading { replica, more, own: score.own, is_logged: logged.is_some() };
@@ -152,8 +155,16 @@ impl Evidence {
             // An excuse passes, and bad seconds that pile up unlogged look like a gap in the view.
             is_urgent |= is_excused || more.bad_seconds > 0;
             scores.replicas.insert(replica.task.id, Score { is_old: false, ..score });
+            readings.push(reading);
         }
-        self.is_fleeting |= is_urgent || !old.is_empty();
+        let rival = control.map(|replica| {
+            let (score, more) = read(replica, true);
+            (score, Reading { replica, more, own: score.own, is_logged: true })
+        });
+        if self.watch.since.is_some() {
+            control::count(survey, (job, &mut scores), &readings, rival);
+        }
+        self.is_fleeting |= is_urgent || !old.is_empty() || control.is_some();
         self.scores = Some(scores);
     }
 
@@ -208,6 +219,26 @@ impl Evidence {
         if is_common { case } else { case.min(Case::Likely) }
     }
 
+    /// Whether the program misses enough to call for a control, with no regard to excuses.
+    pub(crate) fn is_suspected(&self) -> bool {
+        let counts = self.scores.as_ref().zip(self.quantile);
+        self.watch.proof == Proof::Unproved
+            && counts.is_some_and(|(it, at)| control::is_suspected(it, self.watch.baseline, at))
+    }
+
+    pub(crate) fn contest(&self) -> Contest {
+        self.scores.as_ref().map(Contest::of).unwrap_or_default()
+    }
+
+    pub(crate) fn loses_to_control(&self) -> bool {
+        let counts = self.scores.as_ref().zip(self.quantile);
+        counts.is_some_and(|(scores, quantile)| control::loses_to_control(scores, quantile))
+    }
+
+    pub(crate) fn scores(&self) -> Option<Arc<Scores>> {
+        self.scores.clone().map(Arc::new)
+    }
+
     /// One new replica's requests, and those with which they are compared.
     pub(crate) fn sides(&self, replica: &Replica) -> Option<(Totals, Totals)> {
         let scores = self.scores.as_ref()?;
@@ -224,7 +255,7 @@ impl Evidence {
 
     /// The figures of the program, as a clause.
     pub(crate) fn describe(&self) -> String {
-        describe(&self.all(), &self.watch.baseline)
+        describe(&self.all(), &self.watch.baseline, "the old replicas")
     }
 
     /// The change that logs it, if that is due.
@@ -242,6 +273,7 @@ impl Evidence {
         let is_due = match (scores, logged) {
             (Some(now), Some(logged)) => {
                 now.replicas.keys().ne(logged.replicas.keys())
+                    || now.control.map(|it| it.0) != logged.control.map(|it| it.0)
                     || now.past != logged.past
                     || now != logged && survey.since(logged.at) >= interval
             }

@@ -1,5 +1,7 @@
-//! What else than its program may explain a replica's misses and crashes. With no old replica to share
-//! such a cause, they would count against the program.
+//! What else than its program may explain a replica's misses and crashes.
+//!
+//! A control shares every such cause but a bad host and an uneven load. The rest are guesses, for the
+//! jobs that cannot run two programs at once.
 
 use std::time::Duration;
 
@@ -35,7 +37,7 @@ pub(super) struct Reading<'a> {
 }
 
 impl Reading<'_> {
-    fn is_mostly_late(&self) -> bool {
+    pub(super) fn is_mostly_late(&self) -> bool {
         2 * self.more.failed < self.more.missed
     }
 
@@ -48,13 +50,18 @@ impl Reading<'_> {
     }
 
     /// Whether it is in a surge, or in the backlog of one. Failures may be load that it sheds, but only
-    /// well above what the `old` replicas served, and if it has ever served.
-    fn is_overloaded(&self, promised: f64, old: &Totals) -> bool {
-        let rate = self.replica.measured.map_or(0.0, |(_, usage)| usage.breach.surge).into();
+    /// well above what the old replicas served, and if it has ever served.
+    fn is_overloaded(&self, job: &Job) -> bool {
+        let (rate, old) = (surge(self.replica), job.current.watch().baseline);
         let (served, all) =
             (old.clean as f64 / f64::from(old.clean_seconds.max(1)), self.replica.totals());
         let may_shed = all.requests > all.missed && SURGE * served < rate;
-        promised < rate && (self.is_mostly_late() || may_shed)
+        promised_rate(job) < rate && (self.is_mostly_late() || may_shed)
+    }
+
+    /// Whether it is, and `other` has been spared that load.
+    pub(super) fn has_more_load_than(&self, job: &Job, other: &Replica) -> bool {
+        self.is_overloaded(job) && surge(self.replica) > SURGE * surge(other)
     }
 
     /// Whether it served well, and then began to miss most requests, as when something that it calls hangs.
@@ -64,6 +71,17 @@ impl Reading<'_> {
             && requests >= (2 * missed).max(1)
             && bad_seconds <= ONSET_SECONDS
     }
+}
+
+/// The highest rate that it has had since it last did well.
+fn surge(replica: &Replica) -> f64 {
+    replica.measured.map_or(0.0, |(_, usage)| usage.breach.surge).into()
+}
+
+/// Each replica's share of the job's promised rate.
+fn promised_rate(job: &Job) -> f64 {
+    let promised = job.spec().template.promise.as_ref().map_or(f64::MAX, |it| it.rate as f64);
+    promised / f64::from(job.current.replicas)
 }
 
 pub(super) fn has_batch_work(survey: &Survey, replica: &Replica) -> bool {
@@ -105,22 +123,25 @@ impl Survey<'_> {
             || dependencies.into_iter().any(is_in_trouble)
     }
 
-    /// Whether something other than its program explains the misses in `reading`.
+    /// Whether the replica's host explains the misses in `reading`.
+    pub(super) fn blames_the_host(&self, reading: &Reading) -> bool {
+        let replica = reading.replica;
+        let is_crowded = has_batch_work(self, replica) && reading.more.missed_share() < 0.5
+            || self.is_pressed(replica);
+        reading.is_mostly_late() && is_crowded || replica.host.sickness().is_some()
+    }
+
+    /// Whether anything other than its program may.
     pub(super) fn has_another_cause(&self, job: &Job, reading: &Reading) -> bool {
         let (replica, watch) = (reading.replica, job.current.watch());
-        let promised = job.spec().template.promise.as_ref().map_or(f64::MAX, |it| it.rate as f64);
-        let promised = promised / f64::from(job.current.replicas);
         let rate = replica.measured.map_or(0.0, |(_, usage)| usage.breach.rate_over(3));
-        let is_crowded = has_batch_work(self, replica) && reading.more.missed_share() < 0.5
-            || self.is_pressed(replica)
-            || f64::from(rate) > promised;
-        reading.is_mostly_late() && is_crowded
-            || replica.host.sickness().is_some()
+        self.blames_the_host(reading)
+            || reading.is_mostly_late() && f64::from(rate) > promised_rate(job)
             || self.has_a_dependency_in_trouble(job, RECONNECTING)
             || watch.since.is_some()
                 && watch.proof == Proof::Unproved
                 && (reading.is_cold(&watch.baseline)
-                    || reading.is_overloaded(promised, &watch.baseline)
+                    || reading.is_overloaded(job)
                     || self.may_have_had_unseen_trouble(job, reading))
     }
 

@@ -4,9 +4,11 @@
 //! the log has how far each was read, so no request is lost or counted twice when the leader changes.
 
 pub(crate) mod compare;
+mod control;
 mod count;
 mod excuse;
 
+pub(crate) use control::Contest;
 pub(crate) use count::Evidence;
 use tailbound_ledger::Job;
 use tailbound_model::{Quantile, grouped};
@@ -22,8 +24,8 @@ pub(crate) fn quantile_of(job: &Job) -> Option<Quantile> {
     job.spec().template.promise.as_ref()?.targets.iter().map(|it| it.quantile).max()
 }
 
-/// The figures of both sides, as a clause.
-pub(crate) fn describe(new: &Totals, old: &Totals) -> String {
+/// The figures of both sides, as a clause. `other` names the old side.
+pub(crate) fn describe(new: &Totals, old: &Totals, other: &str) -> String {
     let [ours, theirs] = [new, old].map(|it| {
         let [requests, failed, late] =
             [it.requests, it.failed, it.missed.saturating_sub(it.failed)].map(grouped);
@@ -31,6 +33,6 @@ pub(crate) fn describe(new: &Totals, old: &Totals) -> String {
     });
     match old.requests {
         0 => ours,
-        _ => format!("{ours}; at the old replicas, {theirs}"),
+        _ => format!("{ours}; at {other}, {theirs}"),
     }
 }

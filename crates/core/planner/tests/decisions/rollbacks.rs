@@ -1,6 +1,6 @@
 //! A rollback goes to the last good version of another program, whatever came between.
 
-use tailbound_ledger::{AccessChange, Cause, Change, Command, Outcome, Rollout, RolloutChange};
+use tailbound_ledger::{AccessChange, Change, Command, Outcome, Rollout, RolloutChange};
 use tailbound_model::Secret;
 use tailbound_planner::{Awaited, Request};
 
@@ -38,7 +38,9 @@ fn any_mix_of_scales_restarts_and_failed_versions_is_passed_over() {
         submit("web v2; promise; replicas = 2"),
         submit("web broken; promise"),
     ];
-    for (first, second) in steps.iter().flat_map(|it| steps.iter().map(move |next| (it, next))) {
+    const BROKEN: usize = 3;
+    let is_file = |step: usize| matches!(steps[step], Request::Submit { .. });
+    for (first, second) in (0..4).flat_map(|it| (0..4).map(move |next| (it, next))) {
         // At once, while the program is still watched, and afterwards.
         for pause in [0, 20, 70] {
             let mut world = serving(4, "promise");
@@ -46,20 +48,20 @@ fn any_mix_of_scales_restarts_and_failed_versions_is_passed_over() {
             world.accept("web v2; promise");
             world.run(15);
             for step in [first, second] {
-                world.request(step.clone());
+                world.request(steps[step].clone());
                 world.run(pause);
             }
             // A file that has yet to roll out or fail is itself what the rollback undoes.
-            let job = world.job("web");
-            if (job.rollout, job.cause()) == (Rollout::Rolling, Some(Cause::Submit))
-                || job.spec().template.command == ["broken"]
-            {
+            if pause == 0 && (is_file(second) || first == BROKEN) {
                 assert!(roll_back(&mut world));
-                assert_eq!(runs(&world), "v2");
+                assert_eq!((&*runs(&world), world.job("web").rollout), ("v2", Rollout::Complete));
             }
             // Right after an automatic rollback, going further takes the version's number.
-            let to = world.job("web").undone_failure().map(|_| 1);
+            let to = (pause > 0 && second == BROKEN).then_some(1);
+            assert_eq!(world.job("web").undone_failure().is_some(), to.is_some());
+            let count = world.job("web").current.replicas;
             assert_eq!(roll_back_to(&mut world, to), Ok(()));
+            assert_eq!(programs(&world), vec!["v1"; count as usize]);
             assert_eq!((&*runs(&world), world.job("web").rollout), ("v1", Rollout::Complete));
             assert!(!roll_back(&mut world));
         }

@@ -221,6 +221,7 @@ fn the_ledger_itself_grants_no_second_copy() {
         let (job, host) = (world.job("db").id, world.host(host).id);
         let (inherits, follows, replaces, reason) = Default::default();
         let grant = Grant {
+            control: None,
             despite: Box::default(),
             job,
             index: 0,

@@ -1,0 +1,209 @@
+//! Tells a bad program from bad times, by running a replica of an earlier program beside it.
+//!
+//! The program fails its trial if that control does better. A job that cannot have one is judged by
+//! what its old replicas did, with the excuses in `trial/excuse.rs`.
+
+use std::time::Duration;
+
+use tailbound_ledger::{
+    Afterwards, Change, Job, JobChange, Proof, Release, Rollout, RolloutChange, Standing,
+    Transaction, Watch,
+};
+use tailbound_wire::USEFUL_LIFE;
+
+use super::{
+    roster::Roster,
+    step,
+    verdict::{SETTLE, is_heard, stays_down},
+};
+use crate::{
+    Planner, Survey,
+    measured::Replica,
+    placement::grant_control,
+    trial::{
+        Contest,
+        compare::{CONTEST_SECONDS, Case, has_recovered, is_clearly_worse, judge},
+        describe, quantile_of,
+    },
+};
+
+/// A control stays this long for a program that has mended by itself, since that may fail in bursts.
+const TERM: Duration = Duration::from_secs(300);
+/// A host has this long to launch it.
+const LAUNCH_PATIENCE: Duration = Duration::from_secs(20);
+/// A replica that exited in an outage is restarted this soon after it.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
+
+/// What a control has shown.
+enum Finding {
+    NothingYet,
+    /// The program is worse, by this evidence.
+    Guilty(String),
+    /// The control goes, for this reason, and the trial goes on like this.
+    Over(&'static str, Watch),
+    /// It does as badly, and its own program was never proved.
+    AsBad,
+}
+
+/// The earlier programs that can run beside the present one, latest first.
+fn candidates(job: &Job) -> impl Iterator<Item = &Release> {
+    let is_possible = job.rollout == Rollout::Complete
+        && job.class().is_committed()
+        && !job.spec().stops_first()
+        && !job.current.watch().lacks_control;
+    job.good.iter().rev().filter(move |it| {
+        is_possible
+            && it.spec.template != job.spec().template
+            && it.spec.template.class == job.class()
+            && !it.spec.stops_first()
+            && !it.untested
+            && it.watch().proof != Proof::Worse
+    })
+}
+
+/// Those of them that come before the program of `control`.
+fn earlier<'a>(job: &'a Job, control: &Replica) -> impl Iterator<Item = &'a Release> {
+    let template = job.template_of(control.task);
+    let is_its = move |it: &&Release| it.spec.template == *template;
+    candidates(job).skip_while(move |it| !is_its(it)).filter(move |it| !is_its(it))
+}
+
+impl Planner {
+    /// Takes the next step in the trial of a program that has rolled out.
+    pub(super) fn try_program(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+    ) {
+        let (job, version) = (roster.job.id, roster.job.current.version);
+        let mut start = |transaction: &mut Transaction, release: Option<&Release>| {
+            release.is_some_and(|it| {
+                let reason = format!(
+                    "a control: it runs version {}, to show whether version {version} is at fault",
+                    it.version
+                );
+                grant_control(survey, &mut self.rng, transaction, (roster.job, it), reason)
+            })
+        };
+        let Some(control) = &roster.control else {
+            let first = candidates(roster.job).next();
+            if !(first.is_some() && roster.is_suspected(survey) && start(transaction, first)) {
+                roster.end_of_trial(survey).into_iter().for_each(|it| step(transaction, it));
+            }
+            return;
+        };
+        let reason = match roster.finding(survey, control) {
+            Finding::NothingYet => return,
+            Finding::Guilty(failure) => {
+                let change = RolloutChange::FailWatch { job, version, failure };
+                return step(transaction, Change::Rollout(change));
+            }
+            Finding::AsBad if start(transaction, earlier(roster.job, control).next()) => {
+                "an earlier program takes over as the control"
+            }
+            Finding::AsBad => return,
+            Finding::Over(reason, watch) => {
+                if watch != roster.evidence.watch {
+                    let (scores, watch) = (roster.evidence.scores(), Some(watch.into()));
+                    let change = RolloutChange::Score { job, version, scores, watch };
+                    step(transaction, Change::Rollout(change));
+                }
+                reason
+            }
+        };
+        let (task, afterwards) = (control.task.reference(), Afterwards::Nothing);
+        let stop = JobChange::StopTask { task, afterwards, reason: reason.into() };
+        step(transaction, Change::Job(stop));
+    }
+}
+
+impl Roster<'_> {
+    /// Whether there is a case against the program that a control could settle.
+    fn is_suspected(&self, survey: &Survey) -> bool {
+        self.can_go_back()
+            && (self.evidence.is_suspected()
+                || self.worse_requests().is_some()
+                || self.are_most_down(survey) && self.crashes(survey).is_some())
+    }
+
+    fn are_most_down(&self, survey: &Survey) -> bool {
+        let is_down =
+            |it: &&Replica| survey.ledger.cannot_stay_up(it.task) || stays_down(survey, it);
+        2 * self.filled().filter(is_down).count() > self.holders.len()
+    }
+
+    fn finding(&self, survey: &Survey, control: &Replica) -> Finding {
+        let (job, watch) = (self.job, self.evidence.watch);
+        let (task, host) = (control.task, control.host);
+        let without = Watch { lacks_control: true, ..watch };
+        let age = survey.since(task.assigned);
+        if host.draining || host.standing != Standing::Present || host.sickness().is_some() {
+            return Finding::Over("a control cannot stay on this host", watch);
+        }
+        if job.rollout != Rollout::Complete {
+            return Finding::NothingYet;
+        }
+        let was_launched = survey.ledger.track(task).first_ran.is_some() || task.restarts > 0;
+        if !was_launched && age > LAUNCH_PATIENCE {
+            return Finding::Over("the control was not launched", without);
+        }
+        if self.are_most_down(survey) {
+            let evidence = self.filled().find_map(|it| self.downfall(survey, it));
+            let evidence = evidence.filter(|_| self.has_outlasted_them(survey, control));
+            return evidence.map_or(Finding::NothingYet, Finding::Guilty);
+        }
+        let Some(quantile) = quantile_of(job).filter(|_| watch.proof == Proof::Unproved) else {
+            let is_back = |it: &&Replica| {
+                self.stays_ready(survey, it) && survey.since(it.task.since) >= USEFUL_LIFE
+            };
+            return match 2 * self.filled().filter(is_back).count() > self.holders.len() {
+                true => Finding::Over("the present program does well", watch),
+                false => Finding::NothingYet,
+            };
+        };
+        let contest = self.evidence.contest();
+        let Contest { accused, control: its } = contest;
+        let case = judge(&accused, &its, quantile);
+        let is_unproved = |it: &Release| {
+            it.revision == task.revision && it.watch().proof == Proof::Unproved
+        };
+        if self.evidence.loses_to_control() {
+            let version = job.version_of(task);
+            let figures = describe(&accused, &its, &format!("a replica of version {version}"));
+            Finding::Guilty(format!("it did worse after its rollout: {figures}"))
+        } else if contest.is_shared() && has_recovered(&accused) {
+            Finding::Over("the trouble was not the present program's, and is over", watch)
+        } else if is_clearly_worse(&its, &accused, quantile) {
+            Finding::Over("the earlier program does worse", without)
+        } else if its.requests == 0 && accused.bad_seconds >= CONTEST_SECONDS {
+            Finding::Over("the control gets no requests that can be compared", without)
+        } else if contest.is_shared()
+            && its.bad_seconds >= CONTEST_SECONDS
+            && job.good.iter().any(is_unproved)
+            && earlier(job, control).next().is_some()
+        {
+            Finding::AsBad
+        } else if age < TERM {
+            Finding::NothingYet
+        } else if !contest.is_shared() {
+            let is_open = self.worse_requests().is_some();
+            Finding::Over("the control has had its time", if is_open { without } else { watch })
+        } else if case == Case::Proved {
+            Finding::Over("both programs miss alike", Watch { proof: Proof::Proved, ..watch })
+        } else {
+            Finding::NothingYet
+        }
+    }
+
+    /// Whether the control has stayed ready for longer than the others do, and for long enough that
+    /// they would be back if an outage had held it up too.
+    fn has_outlasted_them(&self, survey: &Survey, control: &Replica) -> bool {
+        let stints = self.filled().map(|it| survey.ledger.track(it.task).stint.min(USEFUL_LIFE));
+        let delay = control.task.since.since(control.task.assigned).min(LONGEST_BACKOFF);
+        let needed = (stints.max().unwrap_or_default() * 3 / 2).max(delay).max(SETTLE);
+        is_heard(survey, control)
+            && self.stays_ready(survey, control)
+            && survey.since(control.task.since) >= needed
+    }
+}
