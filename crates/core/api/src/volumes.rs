@@ -101,6 +101,9 @@ bodies! {
         /// Whether a removal of the job's `unused` volumes takes it.
         #[serde(default)]
         pub unused: bool,
+        /// Whether its host did not find it, when that last listed its folders.
+        #[serde(default)]
+        pub missing: bool,
         /// What it is used for.
         pub state: VolumeState,
         /// Its path on the host, once the host has made it.

@@ -53,6 +53,8 @@ pub(crate) fn job(root: &Node, name_in_url: Option<&JobKey>) -> Result<JobSpec, 
         priority: job.read("priority", |node| node.parse(priority))?.unwrap_or(0),
         timeout: job.read("timeout", |node| node.parse(timeout))?,
         max_running: job.read("max_running", |node| node.count(1..=MAX_TASKS))?,
+        keeps_max: job.read("max_replicas", |it| it.count(1..=MAX_REPLICAS))?
+            == Some(shape.count()),
         name,
         shape,
         cpu: job.read("cpu", |node| node.parse(parse_cpu))?.unwrap_or(DEFAULT_CPU),

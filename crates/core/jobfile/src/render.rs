@@ -68,7 +68,8 @@ pub fn to_json(spec: &JobSpec) -> Value {
     match &spec.shape {
         Shape::Service { replicas, max_replicas } => {
             job["replicas"] = json!(replicas);
-            job["max_replicas"] = json!((max_replicas != replicas).then_some(max_replicas));
+            job["max_replicas"] =
+                json!((max_replicas != replicas || spec.keeps_max).then_some(max_replicas));
         }
         Shape::Batch { tasks, retries, schedule } => {
             job["tasks"] = json!(tasks);

@@ -250,7 +250,10 @@ impl Ledger {
         self.clear_queue(id);
         let job = self.job_mut(id);
         (job.canary, job.blocked) = (None, None);
-        job.current.replicas = job.current.full_count();
+        job.current.replicas = match job.class().is_committed() {
+            true => job.current.full_count(),
+            false => job.spec().shape.count(),
+        };
         job.edit_note(|note| note.promoted = true);
         let event = Event::new(EventKind::Promoted).job(job.name());
         self.record(event.because(&*format!("version {version}: {reason}")));

@@ -33,6 +33,9 @@ pub struct Volume {
     /// What its host must find in it.
     #[serde(default)]
     pub(crate) evidence: Evidence,
+    /// Whether its host once had it, and has since listed its folders without it.
+    #[serde(default)]
+    pub is_missing: bool,
 }
 
 /// What its host is known to have.

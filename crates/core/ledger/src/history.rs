@@ -142,7 +142,7 @@ impl History {
         std::iter::from_fn(move || {
             let position = next.pop()?;
             let record = self.get(position)?;
-            next.extend((record.back > 0).then(|| position - u64::from(record.back)));
+            next.extend(position.checked_sub(record.back.into()).filter(|_| record.back > 0));
             Some(record)
         })
     }

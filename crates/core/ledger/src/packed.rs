@@ -13,6 +13,7 @@ use tailbound_model::{TaskId, TaskState};
 use crate::{Finished, HostId, Steady};
 
 const COLUMNS: usize = 6;
+const UNREADABLE: &str = "its record cannot be read";
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Packed {
@@ -50,14 +51,18 @@ impl Packed {
         Self { fields, endings: endings.into(), bits: bits.into() }
     }
 
+    /// A damaged block gives tasks that are lost, since a failure here would stop every server.
     pub(crate) fn get(&self, position: usize) -> Finished {
         let mut next = position * width(&self.fields);
         let [id, index, host, ending, at, back] = self.fields.map(|(least, width)| {
-            let value = (word(&self.bits, next) >> (next % 8)) & ((1 << width) - 1);
+            let value = (word(&self.bits, next) >> (next % 8)) & ((1 << width.min(64)) - 1);
             next += usize::from(width);
-            least + value as u64
+            least.wrapping_add(value as u64)
         });
-        let (state, reason) = self.endings[ending as usize].clone();
+        let is_whole = next / 8 + size_of::<u128>() <= self.bits.len();
+        let ending = self.endings.get(ending as usize).filter(|_| is_whole).cloned();
+        let (state, reason) =
+            ending.unwrap_or_else(|| (TaskState::Lost, Some(Arc::new(UNREADABLE.into()))));
         let (id, host, at) = (TaskId(id), HostId(host as u32), Steady(at));
         Finished { id, index: index as u32, host, state, reason, at, back: back as u32 }
     }
@@ -69,7 +74,7 @@ fn width(fields: &[(u64, u8); COLUMNS]) -> usize {
 
 /// The bytes from the one that holds the bit `at`.
 fn word(bits: &[u8], at: usize) -> u128 {
-    u128::from_le_bytes(*bits[at / 8..].first_chunk().expect("a block is padded"))
+    bits.get(at / 8..).and_then(<[u8]>::first_chunk).map_or(0, |it| u128::from_le_bytes(*it))
 }
 
 #[cfg(test)]
@@ -79,6 +84,16 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn a_damaged_block_gives_lost_tasks(
+            fields in any::<[(u64, u8); COLUMNS]>(),
+            bits in vec(any::<u8>(), 0..64),
+            position in 0..100usize,
+        ) {
+            let block = Packed { fields, endings: [].into(), bits: bits.into() };
+            prop_assert_eq!(block.get(position).state, TaskState::Lost);
+        }
+
         #[test]
         fn any_tasks_read_back_from_a_snapshot(
             rows in vec((any::<[u64; 5]>(), option::of("[ab]"), any::<bool>()), 1..50),

@@ -8,7 +8,9 @@
 use std::collections::BTreeMap;
 
 use imbl::OrdMap;
-use tailbound_model::{JobId, JobKey, JobSpec, Memory, Millicores, Resources, TaskId, Template};
+use tailbound_model::{
+    JobId, JobKey, JobSpec, Memory, Millicores, Resources, Shape, TaskId, Template,
+};
 
 use crate::{Cause, Job, Ledger, Release, Rollout, Standing, Task};
 
@@ -101,7 +103,16 @@ impl Ledger {
             (0..release.replicas).for_each(|index| outgoing.hold(index, old.size()));
         }
         let way_back = job.way_back().filter(|stable| release.runs_otherwise_than(stable));
-        (release.nominal_claim() + grown.sum())
+        // The places that a canary's file gives up never get a replica of its size.
+        let replicas = match release.spec.shape {
+            Shape::Service { max_replicas, .. }
+                if baseline.is_some() && self.cluster_version() >= 3 =>
+            {
+                release.replicas.min(max_replicas)
+            }
+            _ => release.replicas,
+        };
+        (Release { replicas, ..release.clone() }.nominal_claim() + grown.sum())
             .at_least(outgoing.sum())
             .at_least(way_back.map_or(NOTHING, Release::nominal_claim))
             .at_least(self.left_over(job, (release, release.replicas, grown.sum()), size_of))

@@ -25,8 +25,6 @@ const FAILURES_LISTED: usize = 16;
 /// The tasks that it lists in all.
 const TASKS_LISTED: usize = 64;
 
-const ENCODED: &str = "a record holds what `archive` wrote";
-
 /// How a job has fared since it last had nothing to do.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Run {
@@ -110,8 +108,9 @@ pub(crate) struct Records {
 }
 
 impl Records {
+    /// One that does not decode is as if it had expired. Every server would stop on it otherwise.
     fn read(&self, name: &str) -> Option<Record> {
-        Some(tailbound_codec::decode(&self.by_name.get(name)?.1).expect(ENCODED))
+        tailbound_codec::decode(&self.by_name.get(name)?.1).ok()
     }
 
     pub(crate) fn write(&mut self, now: Steady, record: &Record) {
@@ -158,7 +157,7 @@ impl Ledger {
 
     /// Whether a record is all that is left of the job with this name.
     pub fn has_only_record(&self, name: &str) -> bool {
-        !self.job_ids.contains_key(name) && self.records.by_name.contains_key(name)
+        !self.job_ids.contains_key(name) && self.records.read(name).is_some()
     }
 
     pub(crate) fn recorded(&self, name: &JobKey) -> Option<Job> {
@@ -258,4 +257,13 @@ impl Ledger {
         self.jobs.insert(job.id, Arc::new(job));
         Ok(())
     }
+}
+
+#[test]
+fn a_record_that_does_not_decode_is_as_if_it_had_expired() {
+    let (mut ledger, name): (_, JobKey) = (Ledger::default(), "web".parse().unwrap());
+    ledger.records.by_name.insert(name.clone(), (1, Bytes::from_static(b"\xff web")));
+    assert!(!ledger.has_only_record("web") && ledger.revived("web").is_none());
+    assert_eq!(ledger.recorded_after("", |_| true).count(), 0);
+    assert_eq!(ledger.recorded_with(name.team(), "web").count(), 0);
 }

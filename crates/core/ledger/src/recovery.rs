@@ -16,7 +16,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Version};
 
-use crate::{Ledger, Token};
+use crate::{Ledger, Steady, Token};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Recovery {
@@ -24,6 +24,9 @@ pub(crate) struct Recovery {
     pub search: Search,
     #[serde(default)]
     pub gaps: Gaps,
+    /// When the first host reported to the restored cluster.
+    #[serde(default)]
+    pub first_report: Option<Steady>,
 }
 
 /// The epochs whose ends the awaited lists must tell of. A second restore does not close the first one's gap.
@@ -119,7 +122,12 @@ impl Ledger {
                 gaps.unlisted = before.unlisted;
             }
         }
-        self.recovery.gaps = gaps;
+        (self.recovery.gaps, self.recovery.first_report) = (gaps, None);
+    }
+
+    /// Since when hosts have been able to report to the restored cluster.
+    pub fn hears_hosts_since(&self) -> Option<Steady> {
+        self.recovery.first_report
     }
 
     /// Whether `relay`, whose folder dates from the epoch `enrolled`, saw what its lists are awaited for.

@@ -40,7 +40,8 @@ impl Release {
     pub fn is_same_program(&self, spec: &JobSpec) -> bool {
         let are_services = [&self.spec.shape, &spec.shape].map(Shape::is_batch) == [false; 2];
         let shape = if are_services { &self.spec.shape } else { &spec.shape };
-        *self.spec == JobSpec { shape: shape.clone(), ..spec.clone() }
+        *self.spec
+            == JobSpec { shape: shape.clone(), keeps_max: self.spec.keeps_max, ..spec.clone() }
     }
 }
 

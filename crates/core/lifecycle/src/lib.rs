@@ -485,6 +485,7 @@ impl Lifecycle {
             most_best_effort: most.and_then(|most| most.try_into().ok()),
             too_large: self.too_large.clone(),
             crashes: crashes.filter(|(_, count)| *count > 0).collect(),
+            ahead: None,
         }
     }
 

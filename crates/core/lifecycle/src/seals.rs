@@ -132,6 +132,15 @@ impl Sight {
         }
     }
 
+    /// The trace that follows `last`, if the volume was emptied before its task `ended`, at that Unix
+    /// nanosecond. No agent need have seen that, since any change until then is the task's own.
+    pub fn left_empty(&self, last: Trace, ended: u64) -> Option<Trace> {
+        let was_in_use = matches!(last.holds, Holds::Files | Holds::NothingSince(_));
+        let is_same = !self.root.is_other_than(&last.root) && self.is_mount == last.is_mount;
+        let since = self.empty_since.filter(|it| was_in_use && is_same && *it <= ended)?;
+        Some(self.holding(Holds::NothingSince(since)))
+    }
+
     fn holding(&self, holds: Holds) -> Trace {
         Trace { root: self.root, is_mount: self.is_mount, holds }
     }

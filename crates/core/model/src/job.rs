@@ -65,6 +65,9 @@ pub struct JobSpec {
     /// The batch jobs of its team that must succeed before a run of this one starts, in order of name.
     #[serde(default)]
     pub after: Box<[crate::Name]>,
+    /// Whether its file gave a `max_replicas` equal to `replicas`, which a scale down then keeps.
+    #[serde(default)]
+    pub keeps_max: bool,
 }
 
 impl JobSpec {
@@ -73,6 +76,7 @@ impl JobSpec {
         Self {
             name,
             shape,
+            keeps_max: false,
             cpu: Millicores(1_000),
             require: BTreeMap::new(),
             spread: None,

@@ -228,9 +228,12 @@ impl Planner {
     fn submit(
         &mut self,
         survey: &Survey,
-        spec: Arc<JobSpec>,
+        mut spec: Arc<JobSpec>,
         active: Option<&Job>,
     ) -> Result<Vec<Change>, Refusal> {
+        if spec.keeps_max && survey.ledger.cluster_version() < 3 {
+            Arc::make_mut(&mut spec).keeps_max = false;
+        }
         // A rollback leaves the routes as they were if another job has one of its own.
         let is_routed = survey.ledger.routes_of(&spec.name) == &spec.expose[..];
         if let Some(job) = active.filter(|job| job.current.spec == spec && is_routed) {
@@ -487,14 +490,19 @@ pub(crate) fn count_kept(job: &Job, target: &Release) -> u32 {
 /// The spec of `release` with `count` replicas, and the change that remembers its `max_replicas` if that hides it.
 fn scaled(job: &Job, release: &Release, count: u32) -> (Arc<JobSpec>, Option<Change>) {
     let given = match release.spec.shape {
-        Shape::Service { replicas, max_replicas } if max_replicas > replicas => Some(max_replicas),
+        Shape::Service { replicas, max_replicas }
+            if max_replicas > replicas || release.spec.keeps_max =>
+        {
+            Some(max_replicas)
+        }
         _ => release.ceiling,
     };
     let shape = Shape::Service { replicas: count, max_replicas: given.unwrap_or(0).max(count) };
     let hidden = given.filter(|most| *most <= count);
     let ceiling = hidden
         .map(|max_replicas| Change::Job(JobChange::KeepCeiling { job: job.id, max_replicas }));
-    (Arc::new(JobSpec { shape, ..JobSpec::clone(&release.spec) }), ceiling)
+    let keeps_max = release.spec.keeps_max && given == Some(count);
+    (Arc::new(JobSpec { shape, keeps_max, ..JobSpec::clone(&release.spec) }), ceiling)
 }
 
 /// The version that a client's rollback means, or why there is none.

@@ -15,7 +15,7 @@ use crate::Survey;
 /// A host's newest measurement may be this old when it falls silent.
 const USUAL_AGE: Duration = Duration::from_secs(2);
 /// A host is overdue after 15 s of silence, in which a leader was listening.
-const OVERDUE_AFTER: Duration = Duration::from_secs(15).saturating_add(USUAL_AGE);
+pub(crate) const OVERDUE_AFTER: Duration = Duration::from_secs(15).saturating_add(USUAL_AGE);
 /// Hosts that fail together were last measured within this of each other. They become overdue in
 /// one entry, so that their services compete for room by need, and not by luck.
 const TOGETHER: Duration = Duration::from_secs(1);

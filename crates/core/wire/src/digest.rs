@@ -99,6 +99,9 @@ pub struct Supervised {
     /// The replicas whose useful lives have ended in a failure, and how many have since one ended well.
     #[serde(default)]
     pub crashes: BTreeMap<TaskId, u8>,
+    /// The version under which its tasks run, if it ignores its assignment for being older.
+    #[serde(default)]
+    pub ahead: Option<Version>,
 }
 
 /// What a host's kernel had to send again to its services' clients, in the last few seconds.

@@ -63,22 +63,25 @@ pub fn branded(key: &str) -> Vec<Identity> {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::{os::unix::process::CommandExt, process::Command};
 
     use super::*;
 
+    /// A process that has the brand of `key`, and has lost its parent.
+    pub fn daemon(key: &str) -> Identity {
+        let (mut parent, brand) = (Command::new("sh"), Brand::named(key));
+        parent.args(["-c", "env -i setsid sleep 600 >&- 2>&- & echo $!"]);
+        // SAFETY: `put_on` takes no lock.
+        unsafe { parent.pre_exec(move || brand.put_on(None, TaskId(1))) };
+        let pid = String::from_utf8(parent.output().unwrap().stdout).unwrap();
+        Identity::of(Pid::from_raw(pid.trim().parse().unwrap()).unwrap()).unwrap()
+    }
+
     #[test]
     fn a_daemon_is_killed_by_its_own_hosts_brand_alone() {
         let keys = [(); 2].map(|()| rand::random::<u64>().to_string());
-        let daemons = keys.each_ref().map(|key| {
-            let (mut parent, brand) = (Command::new("sh"), Brand::named(key));
-            parent.args(["-c", "env -i setsid sleep 600 >&- 2>&- & echo $!"]);
-            // SAFETY: `put_on` takes no lock.
-            unsafe { parent.pre_exec(move || brand.put_on(None, TaskId(1))) };
-            let pid = String::from_utf8(parent.output().unwrap().stdout).unwrap();
-            Identity::of(Pid::from_raw(pid.trim().parse().unwrap()).unwrap()).unwrap()
-        });
+        let daemons = keys.each_ref().map(|key| daemon(key));
         let ended = keys.map(|key| {
             kill_branded(&key).unwrap();
             daemons.each_ref().map(Identity::has_ended)

@@ -63,6 +63,8 @@ struct Tenant {
     is_held: bool,
     /// Whether this agent has seen a process of it.
     has_run: bool,
+    /// Whether its volumes have been told of the end of its latest launch.
+    is_closed: bool,
 }
 
 /// Every task that has been launched on this host and not yet forgotten.
@@ -420,6 +422,7 @@ impl Residents {
 
     /// That step has succeeded.
     pub fn note_volumes_used(&mut self, task: TaskId) {
+        self.residents.entry(task).and_modify(|resident| resident.is_closed = false);
         self.volumes.note_use(clock::now(), task);
     }
 
@@ -510,7 +513,10 @@ impl Residents {
             self.guard.exited(task);
         }
         let Memo { assignment, asked, .. } = &resident.record.memo;
-        self.volumes.close(clock::now(), (task, assignment), asked.is_some());
+        let is_first =
+            assignment.volume.is_some() && !std::mem::replace(&mut resident.is_closed, true);
+        let ended = is_first.then(|| keeper::own_end(&self.folder, task)).flatten();
+        self.volumes.close(clock::now(), (task, assignment), (asked.is_some(), ended));
         if self.volumes.is_writing(&resident.record.memo.assignment) {
             return None;
         }
@@ -600,6 +606,7 @@ impl Tenant {
             spent: Spent::default(),
             is_held: false,
             has_run: false,
+            is_closed: false,
         }
     }
 

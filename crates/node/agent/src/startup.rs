@@ -199,8 +199,7 @@ fn set_up(
     if is_fresh
         && let Some(last) = place.last_groups().filter(|it| it.key != config.key || it.home != own)
     {
-        (groups::kill_branded(&last.key).and_then(|()| last.remove()))
-            .context("cannot end the tasks that last used this host's volumes")?;
+        last.end_tasks()?;
     }
     let (isolation, home) = open_groups(folder, &config, own, earlier)?;
     if is_fresh {

@@ -182,7 +182,10 @@ pub async fn run(parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> anyho
         this.advance();
         this.parts.uplink.watched(this.keeper.told_through, this.parts.lifecycle.unconfirmed());
         this.parts.lifecycle.handle_watched(this.keeper.told_through);
-        this.parts.uplink.supervised(this.parts.lifecycle.supervised());
+        let supervised = this.parts.lifecycle.supervised();
+        this.parts
+            .uplink
+            .supervised(tailbound_wire::Supervised { ahead: latest.ahead(), ..supervised });
         // On a busy host the next event is always ready. Signals, timers and sockets share this thread.
         tokio::task::yield_now().await;
     }

@@ -28,6 +28,12 @@ pub struct Groups {
 }
 
 impl Groups {
+    /// Kills their tasks, with or without cgroups, for a host that has lost its records of them.
+    pub fn end_tasks(self) -> anyhow::Result<()> {
+        (crate::groups::kill_branded(&self.key).and_then(|()| self.remove()))
+            .context("cannot end the tasks that last used this host's volumes")
+    }
+
     /// Kills their tasks, and returns once all have ended.
     pub fn remove(self) -> anyhow::Result<()> {
         if self.home.is_in_use(&self.key) {

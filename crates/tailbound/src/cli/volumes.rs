@@ -243,6 +243,7 @@ fn print_table(volumes: &[Volume]) {
         let notes = [
             (volume.unused && !volume.source, " (unused)"),
             (volume.source, " (source of a move)"),
+            (volume.missing, " (missing)"),
             (volume.arriving, " (arriving)"),
             (volume.unverified, " (unverified)"),
         ];

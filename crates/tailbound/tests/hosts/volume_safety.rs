@@ -422,6 +422,23 @@ async fn a_replica_waits_on_a_disk_that_has_gone_back_and_not_after_a_plain_cras
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_program_that_empties_its_volume_as_it_ends_needs_no_operator_though_no_agent_ran() {
+    let script = "trap 'rm ${VOLUME_DATA}/rows; exit 0' TERM; echo $$ >> ${VOLUME_DATA}/rows; \
+        echo started >> $S/starts; sleep 999 & wait";
+    let (mut cluster, scratch) = crate::volumes::start(1).await;
+    scratch.submit(&cluster, "db", script, "volumes = ['data']").await;
+    let task = ready_task(&cluster, "db").await;
+    eventually("the start", async || scratch.lines("starts").pop()).await;
+    let keeper = keeper_of(&task);
+    cluster.kill("host-1").unwrap();
+    run(Command::new("kill").arg(task.pid.unwrap().to_string()));
+    until_dead(keeper).await;
+    cluster.restart("host-1").unwrap();
+    eventually("the second start", async || (scratch.lines("starts").len() == 2).then_some(()))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn files_that_were_deleted_while_no_agent_ran_are_missed() {
     let mut host = Host::start().await;
     let keeper = keeper_of(&host.task);

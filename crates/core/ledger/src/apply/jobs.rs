@@ -357,6 +357,12 @@ impl Ledger {
             job.note_rollback(&before.spec);
         }
         job.stage_canary(&earlier, cause);
+        // A committed job's places need room, so the planner keeps those.
+        if let Some(stage) = job.canary.as_ref().filter(|_| cluster_version >= 3)
+            && !job.class().is_committed()
+        {
+            job.current.replicas = job.current.replicas.max(stage.kept);
+        }
         // Each good version's template is among them, so that its bytes are counted.
         in_use.extend(job.good.iter().map(|it| it.revision));
         job.templates.retain(|revision, _| in_use.contains(revision));

@@ -30,6 +30,9 @@ impl Ledger {
             return;
         }
         let is_first = held.epoch > 0 && !self.has_reported_volumes(host);
+        if is_first && self.cluster_version() >= 3 {
+            self.recovery.first_report.get_or_insert(self.stamp.steady);
+        }
         let report = self.volumes.reports.entry(host).or_default();
         if !held.parent.is_empty() {
             (report.parent, report.mount_point) =
@@ -67,12 +70,14 @@ impl Ledger {
         let seen = volume.folders().find(|id| held.volumes.binary_search(id).is_ok());
         let is_gone = volume.on_disk != OnDisk::Made || held.deleted.contains(&volume.id);
         let used_in = seen.as_ref().map_or(0, |id| last_use(held, id)).max(volume.used_in);
-        let volume = Volume { used_in, ..volume };
+        let is_missing =
+            seen.is_none() && volume.on_disk == OnDisk::Made && self.cluster_version() >= 3;
+        let volume = Volume { used_in, is_missing, ..volume };
         match seen {
             Some(id) if id == volume.id => self.update(Volume { on_disk: OnDisk::Made, ..volume }),
             Some(id) => self.update(Volume { on_disk: OnDisk::Copied(vec![id.serial]), ..volume }),
             None if volume.state == CopyState::Removing && is_gone => self.strike(&volume),
-            None => {}
+            None => self.update(volume),
         }
     }
 
@@ -94,6 +99,7 @@ impl Ledger {
             state: CopyState::Spare,
             used_in,
             evidence: Default::default(),
+            is_missing: false,
         };
         self.record_volume(&volume, "were found");
         self.volumes.put(volume);

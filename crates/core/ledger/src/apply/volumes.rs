@@ -58,6 +58,7 @@ impl Ledger {
             let (names, on_disk, state) = (Vec::new(), OnDisk::Unmade, CopyState::Current);
             let used_in = self.volumes.last_used_in(&name, task.index);
             let volume = Volume {
+                is_missing: false,
                 id,
                 host: task.host,
                 names,

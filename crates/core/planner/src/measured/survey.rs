@@ -110,9 +110,15 @@ impl<'a> Survey<'a> {
 
     /// For how long the host has been silent, as a predicate, if its measurements are not fresh.
     pub fn silence(&self, host: &Host) -> Option<String> {
-        self.fresh(host).is_none().then(|| match self.known_age(host) {
-            Some(age) => format!("has not been heard for {:.0} s", age.as_secs_f32()),
-            None => "has not been heard by this server since one of them started".into(),
+        let ahead = self.fleet.view(host.name()).and_then(|it| it.digest.supervised.ahead);
+        self.fresh(host).is_none().then(|| match (ahead, self.known_age(host)) {
+            (Some(Version { epoch, index }), _) => format!(
+                "ignores this cluster, since it has taken later orders (entry {index} of epoch \
+                 {epoch}). If those came from a copy of the cluster, stop its agent and run \
+                 `tailbound agent-teardown` there; otherwise the servers' disks are old"
+            ),
+            (_, Some(age)) => format!("has not been heard for {:.0} s", age.as_secs_f32()),
+            (_, None) => "has not been heard by this server since one of them started".into(),
         })
     }
 

@@ -31,7 +31,7 @@ use crate::{
 const TERM: Duration = Duration::from_secs(300);
 /// A host has this long to launch it.
 const LAUNCH_PATIENCE: Duration = Duration::from_secs(20);
-/// A replica that exited in an outage is restarted this soon after it.
+/// A replica that exited in an outage is restarted, and has settled, this soon after it.
 const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
 
 /// What a control has shown.
@@ -148,7 +148,7 @@ impl Roster<'_> {
         if !was_launched && age > LAUNCH_PATIENCE {
             return Finding::Over("the control was not launched", without);
         }
-        if self.are_most_down(survey) {
+        if self.are_most_down(survey) && survey.ledger.counts_crashes(job) {
             let evidence = self.filled().find_map(|it| self.downfall(survey, it));
             let evidence = evidence.filter(|_| self.has_outlasted_them(survey, control));
             return evidence.map_or(Finding::NothingYet, Finding::Guilty);
@@ -157,17 +157,19 @@ impl Roster<'_> {
             let is_back = |it: &&Replica| {
                 self.stays_ready(survey, it) && survey.since(it.task.since) >= USEFUL_LIFE
             };
-            return match 2 * self.filled().filter(is_back).count() > self.holders.len() {
-                true => Finding::Over("the present program does well", watch),
+            let are_back = 2 * self.filled().filter(is_back).count() > self.holders.len();
+            return match are_back || !survey.ledger.counts_crashes(job) {
+                true => {
+                    Finding::Over("there is no longer a case against the present program", watch)
+                }
                 false => Finding::NothingYet,
             };
         };
         let contest = self.evidence.contest();
         let Contest { accused, control: its } = contest;
         let case = judge(&accused, &its, quantile);
-        let is_unproved = |it: &Release| {
-            it.revision == task.revision && it.watch().proof == Proof::Unproved
-        };
+        let is_unproved =
+            |it: &Release| it.revision == task.revision && it.watch().proof == Proof::Unproved;
         if self.evidence.loses_to_control() {
             let version = job.version_of(task);
             let figures = describe(&accused, &its, &format!("a replica of version {version}"));
@@ -175,7 +177,12 @@ impl Roster<'_> {
         } else if contest.is_shared() && has_recovered(&accused) {
             Finding::Over("the trouble was not the present program's, and is over", watch)
         } else if is_clearly_worse(&its, &accused, quantile) {
-            Finding::Over("the earlier program does worse", without)
+            let next = if accused.clean < accused.requests {
+                Watch { baseline: its, ..without }
+            } else {
+                watch
+            };
+            Finding::Over("the earlier program does worse", next)
         } else if its.requests == 0 && accused.bad_seconds >= CONTEST_SECONDS {
             Finding::Over("the control gets no requests that can be compared", without)
         } else if contest.is_shared()
@@ -189,7 +196,7 @@ impl Roster<'_> {
         } else if !contest.is_shared() {
             let is_open = self.worse_requests().is_some();
             Finding::Over("the control has had its time", if is_open { without } else { watch })
-        } else if case == Case::Proved {
+        } else if case == Case::Proved && !has_recovered(&its) {
             Finding::Over("both programs miss alike", Watch { proof: Proof::Proved, ..watch })
         } else {
             Finding::NothingYet

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tailbound_ledger::Job;
+use tailbound_ledger::{Job, Rollout};
 use tailbound_wire::USEFUL_LIFE;
 
 use super::{
@@ -43,8 +43,8 @@ impl<'a> Survey<'a> {
         // between, and this one would then be kept as good.
         let doubtful =
             roster.filled().filter(|it| is_open(it.task.index) || roster.cannot_stay_up(self, it));
-        let awaits_verdict =
-            self.ledger.is_watched(job) && 2 * doubtful.count() > roster.holders.len();
+        let awaits_verdict = self.ledger.is_watched(job)
+            && (2 * doubtful.count() > roster.holders.len() || roster.is_new_template(self));
         if !awaits_verdict && let Some(evidence) = dying.find_map(|it| roster.crash_loop(self, it))
         {
             return Some(Fate::Failed(format!("{} does not stay up: {evidence}", job.name())));
@@ -63,7 +63,21 @@ impl<'a> Survey<'a> {
     }
 }
 
-impl Roster<'_> {
+impl<'a> Roster<'a> {
+    /// A replica of a program that has only just rolled out, which has no check and dies too soon, with
+    /// the evidence. It fails the version, as it would have done in the rollout by never being ready.
+    pub(super) fn stillborn(&self, survey: &Survey) -> Option<(&Replica<'a>, String)> {
+        let job = self.job;
+        let is_open = job.spec().template.ready.is_none()
+            && job.rollout == Rollout::Complete
+            && survey.ledger.is_watched(job)
+            && self.is_new_template(survey)
+            && !survey.excuses_crashes(job);
+        let dying = |it: &&Replica| !self.has_lasted(survey, it) && self.cannot_stay_up(survey, it);
+        let mut dying = self.filled().filter(|it| is_open && dying(it));
+        dying.find_map(|it| Some((it, self.crash_loop(survey, it)?)))
+    }
+
     /// Only the time until its host last watched it counts. Only the host knows the length of an earlier
     /// life, since the ledger's includes any delay of a report.
     fn has_lasted(&self, survey: &Survey, replica: &Replica) -> bool {

@@ -15,6 +15,7 @@ use super::{
 use crate::{
     Planner, Survey,
     placement::{Opening, Urgency, grant_openings},
+    silence::OVERDUE_AFTER,
 };
 
 /// Stops the tasks that their hosts will not start, lest a replica run twice.
@@ -76,7 +77,14 @@ impl Survey<'_> {
                 host.name()
             )),
             None => Ok(()),
-        })
+        })?;
+        // A host that the backup lacks gets as long to call as any other has before it is given up.
+        match self.ledger.hears_hosts_since().is_some_and(|it| self.since(it) < OVERDUE_AFTER) {
+            true => Err("the cluster was restored, and a replica may still run on a host that \
+                         joined after the backup"
+                .into()),
+            false => Ok(()),
+        }
     }
 
     /// The services that hold up the drain of `host`, or would, with the reasons.

@@ -37,7 +37,21 @@ impl Planner {
             return;
         }
         let failure = match job.rollout {
-            Rollout::Complete => return self.retry_replacement(survey, transaction, roster),
+            Rollout::Complete => {
+                let lone = roster.stillborn(survey).filter(|_| roster.control.is_none());
+                let Some((replica, failure)) = lone else {
+                    return self.retry_replacement(survey, transaction, roster);
+                };
+                let may_move = roster.holders.len() > 2 && !has_moved(job);
+                if may_move
+                    && self.try_elsewhere(survey, transaction, job, (replica, failure.clone()))
+                {
+                    return;
+                }
+                let (job, version) = (job.id, job.current.version);
+                let change = RolloutChange::FailWatch { job, version, failure };
+                return step(transaction, Change::Rollout(change));
+            }
             _ if roster.is_rolled_out(survey) => return step(transaction, settle(None)),
             Rollout::Rolling | Rollout::RollingBack => {
                 let worse = survey.canary_verdict(job).filter(|it| it.state == CanaryState::Worse);
@@ -128,9 +142,8 @@ impl Planner {
         let (replica, evidence) = failures.next()?;
         let lone =
             failures.next().is_none() && started.len() > 2 && !job.is_held(replica.task.index);
-        let is_first = job.moved.is_none_or(|moved| moved < job.declared);
         let moved = lone
-            && is_first
+            && !has_moved(job)
             && self.try_elsewhere(survey, transaction, job, (replica, evidence.clone()));
         (!moved).then_some(evidence)
     }
@@ -169,6 +182,11 @@ impl Planner {
             && grant_openings(survey, &mut self.rng, transaction, (job, Urgency::Owed), &opening)
                 .is_ok()
     }
+}
+
+/// Whether a replica of the present version has been moved.
+fn has_moved(job: &Job) -> bool {
+    job.moved.is_some_and(|moved| moved >= job.declared)
 }
 
 fn failure<'r, 'a>(

@@ -45,8 +45,9 @@ impl Roster<'_> {
     pub(super) fn can_go_back(&self) -> bool {
         let job = self.job;
         // A move to other hosts is undone first.
-        let has_stayed =
-            |it: &Release| job.rollout == Rollout::Complete || it.spec.require == job.spec().require;
+        let has_stayed = |it: &Release| {
+            job.rollout == Rollout::Complete || it.spec.require == job.spec().require
+        };
         job.previous_template().and(self.evidence.watch.since).is_some()
             && job.stable().is_some_and(has_stayed)
     }
@@ -87,7 +88,7 @@ impl Roster<'_> {
     }
 
     /// Whether the failure of its replicas is that of a new program, and not only of a restart.
-    fn is_new_template(&self, survey: &Survey) -> bool {
+    pub(super) fn is_new_template(&self, survey: &Survey) -> bool {
         let job = self.job;
         survey.ledger.cluster_version() >= 3
             && job.stable().is_some_and(|it| it.spec.template != job.spec().template)

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{Survey, health::most, measured::Replica};
 
-/// Trouble that both have shared counts for at most this many seconds, or a long outage would shield a
+/// An outage that both have shared counts for at most this many seconds, or a long one would shield a
 /// bad program for long after it.
 const SHARED_SECONDS: u32 = 30;
 /// A program that fails more often than this is suspected, however badly the one before did.
@@ -106,6 +106,7 @@ pub(super) fn count(
     }
     if let Some((_, score)) = &mut scores.control
         && score.own.bad_seconds >= SHARED_SECONDS
+        && score.own.missed_share() >= 0.5
     {
         halve(&mut score.own);
         scores.replicas.values_mut().for_each(|it| halve(&mut it.tried));

@@ -167,7 +167,8 @@ fn a_failed_load_test_leaves_older_replicas_serving_though_they_never_rolled_out
 
 #[test]
 fn scaling_keeps_the_max_replicas_that_the_file_gave_and_invents_none() {
-    for (fields, most) in [("promise; max_replicas = 3", 3), ("promise", 1)] {
+    let equal = ("promise; replicas = 3; max_replicas = 3", 3);
+    for (fields, most) in [("promise; max_replicas = 3", 3), ("promise", 1), equal] {
         let mut world = serving(2, fields);
         for replicas in [3, 3, 4, 1] {
             scale(&mut world, replicas);
@@ -177,6 +178,19 @@ fn scaling_keeps_the_max_replicas_that_the_file_gave_and_invents_none() {
             Shape::Service { replicas: 1, max_replicas: most }
         );
     }
+}
+
+#[test]
+fn an_equal_max_replicas_survives_the_api_and_is_not_inherited_by_a_rollback() {
+    let mut world = serving(2, "promise; replicas = 3");
+    world.accept("web v2; promise; replicas = 3; max_replicas = 3");
+    world.run(30);
+    let shown = tailbound_jobfile::to_json(world.job("web").spec());
+    assert_eq!(shown["max_replicas"], 3);
+    world.request(Request::Rollback { job: "web".parse().unwrap(), to: None });
+    world.run(30);
+    scale(&mut world, 1);
+    assert_eq!(world.job("web").spec().shape, Shape::Service { replicas: 1, max_replicas: 1 });
 }
 
 #[test]
@@ -194,9 +208,10 @@ fn a_worker_that_is_restarted_after_each_spell_of_work_keeps_its_version() {
 
 #[test]
 fn a_job_whose_every_version_breaks_just_after_a_deploy_ends_as_failed() {
-    let mut world = serving(2, "promise; replicas = 2");
-    world.accept("web v2; promise; replicas = 2");
-    world.run(10);
+    let fields = "promise; replicas = 2; replace = 'stop-first'";
+    let mut world = serving(2, fields);
+    world.accept(&format!("web v2; {fields}"));
+    world.run_until(30, |world| world.job("web").rollout == Rollout::Complete);
     let broken = Program { starts: false, ..IDLE };
     world.programs.extend([("v1", broken), ("v2", broken)]);
     world.run(70);

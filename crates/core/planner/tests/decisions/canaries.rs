@@ -326,7 +326,8 @@ fn a_crashing_canary_is_undone_while_the_old_replica_beside_it_has_no_successor(
 
 #[test]
 fn a_place_that_a_canarys_file_gives_up_is_tended_until_the_canary_ends() {
-    let classes = ["promise", "class = 'reserved'; replace = 'start-first'", "volumes = ['data']"];
+    let reserved = "class = 'reserved'; replace = 'start-first'";
+    let classes = ["promise", reserved, "volumes = ['data']", "cpu = 0.5"];
     for (class, is_lost) in classes.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut world, job) =
             (serving(5, &format!("{class}; replicas = 3")), "web".parse().unwrap());

@@ -69,7 +69,10 @@ fn a_healthy_version_with_few_requests_rolls_out_even_after_a_cold_start() {
 
 #[test]
 fn an_old_version_that_fails_every_burst_sets_no_bar() {
-    assert_eq!(deploy("promise", |second| [burst(second % 8, 20, false); 2]), ["v2"]);
+    let traffic = |second| [burst(second % 8, 20, false); 2];
+    assert_eq!(deploy("promise; replace = 'stop-first'", traffic), ["v2"]);
+    // The old program runs on as a control, in case an outage is the cause.
+    assert_eq!(deploy("promise", traffic), ["v2", "v1"]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod budgets;
 mod callers;
 mod canaries;
 mod capacity;
+mod controls;
 mod crowding;
 mod dependencies;
 mod deploys;

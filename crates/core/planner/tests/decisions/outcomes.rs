@@ -192,8 +192,8 @@ fn a_failure_that_undoes_a_version_is_logged_before_a_client_hears_of_it() {
             assert_fate(fate(&world, "web", Version(2)), Going, "");
         }
         world.run(10);
-        let words = if others_die { "was not rolled out" } else { "does not stay up" };
-        assert_fate(fate(&world, "web", Version(2)), Failed, words);
+        assert_fate(fate(&world, "web", Version(2)), Failed, "was not rolled out");
+        assert_eq!(world.job("web").spec().template.command, ["v1"]);
     }
 }
 

@@ -260,6 +260,24 @@ fn replicas_that_are_added_during_a_canary_count_at_the_old_size() {
 }
 
 #[test]
+fn a_place_that_a_canary_of_fewer_and_larger_replicas_gives_up_is_refilled_at_the_quota() {
+    let mut world = World::new(5, 8.0);
+    world.set_team("pay", &[cores(4)]);
+    world.accept(&(reserved("db v1", 4, 1) + "; replace = 'start-first'"));
+    world.run(60);
+    world.accept(&(reserved("db v2", 2, 2) + "; replace = 'start-first'; canary.replicas = 1"));
+    world.run(5);
+    let last = world.tasks("pay/db").into_iter().find(|it| it.index == 3).unwrap();
+    let host = world.ledger.host(last.host).name().to_string();
+    crate::turns::drain(&mut world, &host);
+    world.run(30);
+    assert_eq!(sizes(&world), [1, 1, 1, 1, 2]);
+    world.allow(Request::Promote { job: "pay/db".parse().unwrap() });
+    world.run(60);
+    assert_eq!(sizes(&world), [2, 2]);
+}
+
+#[test]
 fn more_and_smaller_replicas_wait_for_the_promotion_if_old_ones_would_pass_the_quota() {
     for (quota, during) in [(5, vec![1, 2]), (8, vec![1, 2, 2, 2, 2])] {
         let mut world = with_a_smaller_canary(quota, 4);

@@ -266,3 +266,18 @@ fn a_needed_endpoint_is_kept_from_the_very_moment_when_its_host_is_lost() {
     world.commit(Change::Host(HostChange::SetLost { host: task.host, lost: true }));
     assert_eq!(endpoints(&world, &before), [task.id]);
 }
+
+#[test]
+fn a_host_that_has_taken_a_copys_orders_says_why_it_ignores_the_cluster() {
+    let mut world = World::new(1, 4.0);
+    let host = world.host("h1").clone();
+    let mut digest = tailbound_wire::Digest::idle(
+        host.name().clone(),
+        host.hello.incarnation,
+        Default::default(),
+    );
+    digest.supervised.ahead = Some(tailbound_model::Version { epoch: 0, index: 900 });
+    world.fleet = Default::default();
+    world.fleet.observe(digest.into(), world.now);
+    assert!(world.survey().silence(&host).unwrap().contains("agent-teardown"));
+}

@@ -10,28 +10,30 @@ use crate::{
     world::{HEALTHY, IDLE, Program, World},
 };
 
-const FAILING: Program = Program { failed: 100, ..HEALTHY };
+/// A job that cannot have a control.
+const ALONE: &str = "promise; replace = 'stop-first'";
+pub const FAILING: Program = Program { failed: 100, ..HEALTHY };
 /// A host finds no breach in a few requests.
 const CALM: ErrorBudget = ErrorBudget { good_for: 59, ..ErrorBudget::UNSPENT };
 
-fn proof(world: &World) -> Proof {
+pub fn proof(world: &World) -> Proof {
     world.job("web").current.watch().proof
 }
 
-fn program(world: &World) -> &str {
+pub fn program(world: &World) -> &str {
     &world.job("web").spec().template.command[0]
 }
 
-fn fate(world: &World, version: u32) -> Fate {
+pub fn fate(world: &World, version: u32) -> Fate {
     world.survey().outcome(world.job("web"), Awaited::Version(version), "")
 }
 
-fn all_do(world: &mut World, program: Program) {
+pub fn all_do(world: &mut World, program: Program) {
     world.programs.extend(["v1", "v2", "v3"].map(|name| (name, program)));
 }
 
 /// `v1` has served, and these were then deployed while no requests came.
-fn after_a_lull(fields: &str, deploys: &[&str]) -> World {
+pub fn after_a_lull(fields: &str, deploys: &[&str]) -> World {
     let mut world = serving(3, fields);
     all_do(&mut world, IDLE);
     for program in deploys {
@@ -43,13 +45,13 @@ fn after_a_lull(fields: &str, deploys: &[&str]) -> World {
 }
 
 /// A server that has just started takes over.
-fn change_leader(world: &mut World) {
+pub fn change_leader(world: &mut World) {
     world.fleet = Default::default();
     world.replace_planner();
     world.follow_and_take_over(1);
 }
 
-fn second(random: &mut SmallRng, rate: f64, share: f64, fails: bool) -> Program {
+pub fn second(random: &mut SmallRng, rate: f64, share: f64, fails: bool) -> Program {
     let requests = rate as u32 + u32::from(random.random_bool(rate.fract()));
     let bad = (0..requests).filter(|_| random.random_bool(share)).count() as u32;
     let (failed, late) = if fails { (bad, 0) } else { (0, bad) };
@@ -153,18 +155,18 @@ fn trouble_with_another_known_cause_fails_no_version_on_trial() {
 }
 
 #[test]
-fn a_trial_goes_back_past_untried_versions_only_to_one_that_has_served() {
+fn with_no_control_a_trial_goes_back_past_untried_versions_only_to_one_that_has_served() {
     for (bad, left) in [(&["v3"][..], "v2"), (&["v2", "v3"], "v1"), (&["v1", "v2", "v3"], "v1")] {
-        let mut world = after_a_lull("promise", &["v2", "v3"]);
+        let mut world = after_a_lull(ALONE, &["v2", "v3"]);
         all_do(&mut world, HEALTHY);
         world.programs.extend(bad.iter().map(|name| (*name, FAILING)));
         world.run(90);
         assert_eq!(programs(&world), [left]);
     }
-    let mut world = after_a_lull("promise", &["v2"]);
+    let mut world = after_a_lull(ALONE, &["v2"]);
     world.programs.insert("v2", Program { requests: 1, ..IDLE });
     world.run(5);
-    world.accept("web v3; promise");
+    world.accept(&format!("web v3; {ALONE}"));
     world.run(30);
     all_do(&mut world, FAILING);
     world.run(90);
@@ -309,7 +311,7 @@ fn a_deploy_that_fails_does_not_shield_the_young_version_before_it() {
 }
 
 /// So many requests a second, of which so many fail, and so many are late.
-fn answers(requests: u32, failed: u32, late: u32) -> Program {
+pub fn answers(requests: u32, failed: u32, late: u32) -> Program {
     Program { requests, failed, late, budget: CALM, ..IDLE }
 }
 
@@ -393,11 +395,11 @@ fn an_outage_that_no_leader_watched_fails_no_version_with_a_dependency() {
 fn a_version_that_exits_without_its_dependency_has_time_to_come_back() {
     let down = Program { starts: false, ..IDLE };
     for (age, lag, left) in [(0, 30, "v2"), (90, 30, "v2"), (90, 90, "v1")] {
-        let mut world = serving(3, "promise; depends_on = ['db']");
+        let mut world = serving(3, &format!("{ALONE}; depends_on = ['db']"));
         world.accept(DB);
         world.run(10);
         all_do(&mut world, IDLE);
-        world.accept("web v2; promise; depends_on = ['db']");
+        world.accept(&format!("web v2; {ALONE}; depends_on = ['db']"));
         world.run_until(45, |world| world.job("web").rollout == Rollout::Complete);
         world.run(age);
         world.programs.insert("db", down);

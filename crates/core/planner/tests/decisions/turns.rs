@@ -669,8 +669,8 @@ fn a_rebooted_host_is_told_not_to_start_a_stop_first_replica_beside_its_successo
     }
 }
 
-#[test]
-fn after_a_restore_a_stop_first_replica_waits_until_no_host_has_an_unknown_task() {
+/// A restored cluster, whose hosts have reported so many `strays`, and that the replica may have moved.
+fn restored_without_its_replica(strays: u32) -> World {
     let mut world = serving(2, "class = 'reserved'");
     let (old, host) = (world.tasks("web")[0].id, world.ready("web").remove(0));
     let may_have_moved =
@@ -682,14 +682,33 @@ fn after_a_restore_a_stop_first_replica_waits_until_no_host_has_an_unknown_task(
     let tasks = vec![TaskStatus { task: old, phase, restarts: 0 }];
     let report = Report { tasks, ..crate::world::blank_report(world.host(&host)) };
     world.commit(Change::Host(HostChange::Report(report)));
-    world.strays = 1;
+    world.strays = strays;
     for name in ["h1", "h2"] {
         crate::volumes::report(&mut world, name, |world| crate::volumes::holding(world, &[]));
     }
     world.programs.insert("v1", TOLD);
     world.run(1);
     world.programs.insert("v1", HEALTHY);
-    world.run_checking(10, |world| assert_eq!(world.tasks("web"), []));
+    world
+}
+
+#[test]
+fn after_a_restore_a_host_that_the_backup_lacks_has_as_long_to_call_as_a_silent_one() {
+    for calls in [true, false] {
+        let mut world = restored_without_its_replica(0);
+        world.run_checking(12, |world| assert_eq!(world.tasks("web"), []));
+        if calls {
+            world.register(3, 4.0, 1);
+        }
+        world.run(10);
+        assert_eq!(world.tasks("web").is_empty(), calls);
+    }
+}
+
+#[test]
+fn after_a_restore_a_stop_first_replica_waits_until_no_host_has_an_unknown_task() {
+    let mut world = restored_without_its_replica(1);
+    world.run_checking(30, |world| assert_eq!(world.tasks("web"), []));
     assert!(world.job("web").blocked.as_ref().unwrap().contains("was restored"));
     world.strays = 0;
     world.run_until(3, |world| world.ready("web").len() == 1);

@@ -300,3 +300,18 @@ fn volumes_that_a_backup_did_not_know_are_taken_up_but_not_another_clusters() {
     assert_eq!((tasks[0].host, tasks[0].volume), (world.host("h3").id, Some(7)));
     assert_ne!(tasks[1].volume, Some(7));
 }
+
+#[test]
+fn a_folder_that_a_restore_came_too_late_for_is_listed_as_missing_until_it_is_back() {
+    let mut world = World::new(1, 4.0);
+    world.accept(DB);
+    world.run(5);
+    stop(&mut world);
+    world.run(5);
+    let id = world.ledger.volumes_from(None).next().unwrap().id.clone();
+    world.ledger.begin_epoch(2);
+    for held in [vec![], vec![id]] {
+        report(&mut world, "h1", |world| holding(world, &held));
+        assert_eq!(world.ledger.volumes_from(None).next().unwrap().is_missing, held.is_empty());
+    }
+}

@@ -36,7 +36,7 @@ pub use namespaces::{SHARED_MEMORY, are_available as has_namespaces};
 pub use process::Identity;
 pub use protocol::{Aftermath, Launch, Request, Run, RunState, Update};
 use runs::Runs;
-pub use runs::{Launched, kill_stored, launched, lives};
+pub use runs::{Launched, kill_stored, launched, lives, own_end};
 use rustix::process::{Resource, Rlimit};
 pub use spawn::{become_user, close_from, reset_signals};
 pub use succession::Succession;

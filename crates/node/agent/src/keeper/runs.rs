@@ -6,6 +6,7 @@ use std::{
     io,
     os::fd::OwnedFd,
     rc::{Rc, Weak},
+    time::UNIX_EPOCH,
 };
 
 use rustix::process::Pid;
@@ -475,6 +476,16 @@ pub fn launched(folder: &Folder, task: TaskId) -> Option<Launched> {
 /// Whether the main process of the task's latest launch lives now, if a keeper wrote it down.
 pub fn lives(folder: &Folder, task: TaskId) -> Option<bool> {
     Some(!launched(folder, task)?.process.has_ended())
+}
+
+/// The Unix nanosecond, by the clock of files, at which a keeper saw the task's latest launch end in a
+/// way that let it clean up.
+pub fn own_end(folder: &Folder, task: TaskId) -> Option<u64> {
+    let path = folder.run(task);
+    let state = folder::load::<Stored>(&path).ok()?.run.state;
+    let written = path.metadata().ok()?.modified().ok()?.duration_since(UNIX_EPOCH).ok()?;
+    matches!(state, RunState::Exited(Exit::Code(_) | Exit::Signal(libc::SIGTERM | libc::SIGINT)))
+        .then_some(written.as_nanos() as u64)
 }
 
 /// The main processes whose ends no keeper has written down.

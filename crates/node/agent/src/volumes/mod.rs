@@ -20,6 +20,7 @@ mod place;
 mod replica;
 mod seals;
 mod sources;
+mod writers;
 
 use std::{
     collections::BTreeMap,
@@ -296,16 +297,26 @@ impl Volumes {
         self.watched.insert(task, now);
     }
 
-    /// Seals what a task has left, once its last process has ended. An agent that never saw it live
-    /// knows nothing new, and may be on a disk that has gone back.
-    pub fn close(&mut self, now: Mono, (id, task): (TaskId, &TaskAssignment), was_asked: bool) {
+    /// Seals what a task has left, once its last process has ended. An agent that never saw it live may
+    /// be on a disk that has gone back, and knows only when the keeper saw that it had `ended`.
+    pub fn close(
+        &mut self,
+        now: Mono,
+        (id, task): (TaskId, &TaskAssignment),
+        (was_asked, ended): (bool, Option<u64>),
+    ) {
         self.checked.remove(&id);
-        let Some(seen) = self.watched.remove(&id) else { return };
+        let seen = self.watched.remove(&id);
+        if seen.is_none() && ended.is_none() {
+            return;
+        }
         self.seal(task, move |folder, names| {
-            if now.since(seen) <= WATCHED {
-                folder.watch(names, false)?;
+            match (seen, ended) {
+                (Some(seen), _) if now.since(seen) <= WATCHED => folder.watch(names, false)?,
+                (_, Some(ended)) => folder.note_emptying(names, ended)?,
+                _ => {}
             }
-            folder.end_use(names, was_asked)
+            seen.map_or(Ok(()), |_| folder.end_use(names, was_asked))
         });
     }
 

@@ -9,7 +9,7 @@ use tailbound_wire::{Checksums, VolumeUse};
 
 use super::{
     CLUSTER, Place, Survey, epoch, mark_of, place::write_or_warn, replica::Replica, seals::Seals,
-    sync,
+    sync, writers,
 };
 use crate::folder::Folder;
 
@@ -42,6 +42,11 @@ impl Opening {
         let is_arriving = volume.source.is_some() && !found.has_arrived(&volume.id);
         if let CopyCheck::Refused(reason) = check_copy(volume, !is_arriving, (&path, checksums)) {
             bail!(reason);
+        }
+        // A job with a user of its own has a cgroup too, which this agent has seen empty.
+        let is_tracked = user.is_some() && self.seals.knows(&volume.id);
+        if !is_tracked && volume.evidence.accepted.is_none() {
+            writers::check_none(&found.0, names)?;
         }
         let sealed = self.seals.of(&volume.id, &found);
         let passed = match is_arriving {

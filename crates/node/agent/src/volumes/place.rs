@@ -172,6 +172,9 @@ impl Place {
         let _alone = self.claiming.lock();
         let parent = self.mounted()?;
         check_unused(parent, &self.tasks)?;
+        // The disk may have come after the agent's start, and so after its own look for such tasks.
+        let is_anothers = |it: &Groups| self.groups.is_some() && it.key != self.tasks.key();
+        groups_in(parent).filter(is_anothers).map_or(Ok(()), Groups::end_tasks)?;
         let tasks = (TASKS, self.tasks.root().as_os_str().as_bytes());
         for (name, own) in self.groups.as_deref().map(|it| (GROUPS, it)).into_iter().chain([tasks])
         {
@@ -184,7 +187,7 @@ impl Place {
 
     /// The groups of the tasks that last used these volumes.
     pub fn last_groups(&self) -> Option<Groups> {
-        serde_json::from_slice(&fs::read(self.mounted().ok()?.join(GROUPS)).ok()?).ok()
+        groups_in(self.mounted().ok()?)
     }
 
     /// Notes where this agent's tasks are, for a successor that has lost the task folder.
@@ -192,6 +195,10 @@ impl Place {
         self.groups = serde_json::to_vec(groups).ok();
         let _tried_again_at_a_launch = self.claim();
     }
+}
+
+fn groups_in(parent: &Path) -> Option<Groups> {
+    serde_json::from_slice(&fs::read(parent.join(GROUPS)).ok()?).ok()
 }
 
 /// Fails if the tasks of another task folder than `own` may be using the volumes in `parent`.
@@ -388,6 +395,22 @@ mod tests {
             fs::remove_file(note).unwrap();
         }
         open().mounted().unwrap();
+    }
+
+    #[test]
+    fn a_disk_that_comes_late_ends_the_tasks_that_last_used_it() {
+        let (scratch, host) = (tempfile::tempdir().unwrap(), "host".parse().unwrap());
+        let (data, disk) = (scratch.path(), scratch.path().join("disk"));
+        let tasks = Folder::locate(Some(data), &host, data).unwrap();
+        let groups = |key| Groups { key, home: tailbound_isolation::Home::own() };
+        let mut place = Place::open(Some(&disk), &host, &tasks, (data, false)).unwrap();
+        place.note_groups(&groups(tasks.key()));
+        let last = groups(rand::random::<u64>().to_string());
+        let daemon = crate::groups::tests::daemon(&last.key);
+        write_private(&disk.join("host").join(GROUPS), &serde_json::to_vec(&last).unwrap())
+            .unwrap();
+        place.claim().unwrap();
+        assert!(daemon.has_ended());
     }
 
     #[test]

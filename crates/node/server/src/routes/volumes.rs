@@ -67,7 +67,8 @@ fn view(ledger: &Ledger, volume: &Volume) -> api::Volume {
         arriving: volume.is_arriving(),
         unverified: volume.is_unverified(),
         source: ledger.is_source(volume),
-        unused: volume.is_unused(),
+        unused: volume.is_unused() && !ledger.is_needed(volume),
+        missing: volume.is_missing,
         held: ledger.is_held(volume),
         state: match volume.role() {
             VolumeRole::Home if ledger.is_needed(volume) => VolumeState::InUse,

@@ -74,6 +74,11 @@ impl Seals {
         Folder { seals: self, id, replica }
     }
 
+    /// Whether this agent has had the folder before.
+    pub fn knows(&self, id: &VolumeId) -> bool {
+        self.kept.lock().contains_key(id)
+    }
+
     pub fn take_news(&self) -> BTreeMap<VolumeId, Seal> {
         std::mem::take(&mut self.news.lock())
     }
@@ -191,6 +196,22 @@ impl Folder<'_> {
         }
         if renewed || seal != last {
             self.store(seal);
+        }
+        Ok(())
+    }
+
+    /// Notes which of these volumes a task emptied before it `ended`. The generation stays, or a disk
+    /// that has gone back could catch up with the ledger.
+    pub fn note_emptying(&self, names: &[String], ended: u64) -> anyhow::Result<()> {
+        let last = self.current()?;
+        let mut seal = last.clone();
+        for (name, sight) in self.look(names, 0)? {
+            if let Some((sight, trace)) = sight.zip(seal.volumes.get_mut(&name)) {
+                *trace = sight.left_empty(*trace, ended).unwrap_or(*trace);
+            }
+        }
+        if seal != last {
+            self.write(seal);
         }
         Ok(())
     }
@@ -325,8 +346,11 @@ impl Folder<'_> {
     }
 
     /// Stores `seal` as the next generation.
-    fn store(&self, mut seal: Seal) {
-        seal.generation += 1;
+    fn store(&self, seal: Seal) {
+        self.write(Seal { generation: seal.generation + 1, ..seal });
+    }
+
+    fn write(&self, seal: Seal) {
         let (path, bytes) = (self.replica.0.join(SEAL), tailbound_codec::encode(&seal));
         // A full disk has no room for a draft, but has for the file's own block. Its tail is not read.
         let overwrite = |_: io::Error| {

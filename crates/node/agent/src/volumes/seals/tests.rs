@@ -114,6 +114,27 @@ fn any_loss_after_a_stop_waits_for_an_operator() {
 }
 
 #[test]
+fn a_volume_that_its_task_emptied_before_it_ended_passes_and_a_later_or_older_loss_does_not() {
+    let empty = "rm -r db/data/*";
+    for (before, after, starts) in [
+        (empty, ":", true),
+        (":", empty, false),
+        ("rm -r db/data/*; touch db/data/x", empty, false),
+        ("mv db/data away; mkdir db/data", ":", false),
+        ("cp -a then/.seal db; rm -r db/data/*", ":", false),
+    ] {
+        let mut host = Host::running();
+        host.reboot();
+        host.run(&format!("{before}; touch ended"));
+        let ended = host.scratch.path().join("ended").metadata().unwrap().modified().unwrap();
+        let ended = ended.duration_since(std::time::UNIX_EPOCH).unwrap().as_nanos() as u64;
+        host.run(after);
+        host.with(|folder, names| folder.note_emptying(names, ended)).unwrap();
+        assert_eq!(host.launch().is_ok(), starts, "{before}, {after}");
+    }
+}
+
+#[test]
 fn a_loss_or_a_clone_after_a_crash_waits_for_an_operator() {
     for loss in LOSSES.into_iter().chain(["mv db away; cp -a away db", "rm db/.seal"]) {
         let mut host = Host::running();
