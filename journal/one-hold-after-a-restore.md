@@ -19,3 +19,6 @@ While it lasts the leader publishes no assignments, endpoints or routes, but its
 **Left.** A stop-first replica that moved to a host which the backup lacks can run twice until that host has registered. A relay that joined after the backup is not awaited.
 
 **Cost.** After a recovery with a relay down, tokens and hosts wait for that relay or for `token resume`.
+
+**Later.** A host that the backup lacks now has as long to call as any silent host, before a stop-first replica is placed again (BOP-20). Waiting for `volume resume` would have kept the replica down for an operator,
+though a lost host's replica is replaced without one. A folder that its host no longer has is listed as missing (RVO-4).

@@ -25,7 +25,7 @@ Canaries had a proper test of their own. After a rollout only crashes were watch
 | Let every rollback's target fail in turn | One outage could undo ten versions. Only a version that never served can, and only if an earlier one did |
 | 300 requests with few misses are a proof | By the binomial, 15% of versions that miss 2% would pass. A proof must rule out twice the allowance, which takes 300 only with no miss |
 | Forget a cold start once it is over | A version that fails in bursts would be proved between two. A good run lifts the suspicion, and the misses stay in the count |
-| Start an old replica again as a control, before a late rollback | It would tell an outage from a bad version. It needs room and a canary stage in reverse. Not built |
+| Start an old replica again as a control, before a late rollback | It would tell an outage from a bad version. It was [built later](a-control-for-trials.md) |
 
 ## Wrong guesses
 

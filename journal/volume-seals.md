@@ -55,4 +55,9 @@ Only the replica whose file it had deleted waited. A replica restarted with its 
   With a million empty files on tmpfs, on three busy CPUs, a stop took 4.5 and 5.0 s, and a start 8.1 and 7.2 s. With no file they took 0.04 and 4.0 s.
   A restart after a crash took 0.8 and 0.5 s, against 0.4 s. A disk with a cold cache was not measured.
 - One report a minute from each host with running volumes: 833 a second if all of 50,000 hosts have some. It changes no assignment. This was not run at that size.
-- A spool that was never seen drained, and is emptied by its program while no agent watches, waits if its task then ends. Release 0.5 started it if the keeper saw that end.
+
+## Later: a volume that its program empties as it ends
+
+Such a replica waited for an operator if no agent had watched, which release 0.5 did not. The keeper writes the exit to a file, so an agent now compares that file's time with the empty folder's.
+It amends the seal without raising its generation, so a disk that has gone back still cannot catch up. An end by SIGKILL does not count, since the program cannot have been cleaning up.
+Having the keeper look at the volume would need no clock, but a hung volume disk would then stop every task's output. Sealing "anything" at each SIGTERM would miss a stranger's deletion afterwards.

@@ -13,4 +13,4 @@
 **Cost and limits.** The replica is down until the slowest unknown task has ended, and has no reservation meanwhile. One new field in assignments, which an agent of 0.4.0 ignores.
 A task that the backup had granted but not yet started does not wait. Nor does anything wait for a host that the backup lacks, until it has registered.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Later.** [The rest was closed](../one-hold-after-a-restore.md).

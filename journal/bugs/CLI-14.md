@@ -14,3 +14,5 @@
 The stored job cannot tell the two apart, and a new field would make each such file a new version after an upgrade. `tests/known-bugs/moves/cli-14-scale-forgets-an-equal-ceiling.py` shows it.
 
 **A later attempt** kept the equal figure (7020d7cf). A model tester read that sending a job's own spec back would then erase its maximum, and that a rollback could inherit one. Nobody ran those leads, and the attempt was undone.
+
+**Later.** The job now stores that its file gave the figure, so the API shows it too and a rollback cannot inherit it. The script became `bad_versions::scaling_keeps_the_max_replicas_that_the_file_gave_and_invents_none`.

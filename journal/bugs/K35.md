@@ -15,3 +15,5 @@
 **`why` and `/v1/fleet`** skipped such events with no note. `why` now names them in a finding, and the fleet in `skipped_events`, which `top` and the dashboard show. The test is `events_that_cannot_be_read_are_named` in the server's `routes/why/mod.rs`.
 
 **Left.** Ended jobs' records and blocks of finished tasks are still trusted.
+
+**Later.** A record that does not decode is as if it had expired, and a damaged block gives lost tasks.

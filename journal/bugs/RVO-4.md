@@ -10,3 +10,5 @@ The host woke less than 10 seconds after asking, and deleted the folder, which w
 **Why no fix keeps the folder.** Some last message lets the host delete, and the host may be out of reach from then on. A restore could wait out the 10 seconds, but the folder would be deleted all the same,
 and the backup would still list it. That is the outcome of any removal between a backup and its restore, and the replica waits and does not start empty.
 There is no expected failure. [The manual](../../docs/volumes.md#looking-and-removing) states the limit.
+
+**Later.** `volume list` marks such a folder as missing once its host has reported.

@@ -13,4 +13,4 @@
 **Cost and limits.** The job shows the old count until the promotion. `volume list` still calls those volumes unused.
 A best-effort job, or one whose quota forbids the old count at the new size, gets no successor in such a place.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Later.** Best-effort jobs keep their places too, kept places count against the quota at the old size, and `volume list` no longer calls their volumes unused.

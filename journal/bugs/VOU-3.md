@@ -12,4 +12,4 @@
 
 **Cost and limits.** One dying replica among sound ones is reported only once those have lasted for 10 s. Such a version fails the wait and is still kept as good.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Later.** [Such a version now fails](../a-control-for-trials.md).
