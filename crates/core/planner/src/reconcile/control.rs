@@ -153,18 +153,18 @@ impl Roster<'_> {
             let evidence = evidence.filter(|_| self.has_outlasted_them(survey, control));
             return evidence.map_or(Finding::NothingYet, Finding::Guilty);
         }
+        let is_up = |it: &&Replica| {
+            self.stays_ready(survey, it) && survey.since(it.task.since) >= USEFUL_LIFE
+        };
+        let are_most = |count: usize| 2 * count > self.holders.len();
         let Some(quantile) = quantile_of(job).filter(|_| watch.proof == Proof::Unproved) else {
-            let is_back = |it: &&Replica| {
-                self.stays_ready(survey, it) && survey.since(it.task.since) >= USEFUL_LIFE
-            };
-            let are_back = 2 * self.filled().filter(is_back).count() > self.holders.len();
-            return match are_back || !survey.ledger.counts_crashes(job) {
-                true => {
-                    Finding::Over("there is no longer a case against the present program", watch)
-                }
+            let are_up = are_most(self.filled().filter(is_up).count());
+            return match are_up || !survey.ledger.counts_crashes(job) {
+                true => Finding::Over("there is no longer a case against the program", watch),
                 false => Finding::NothingYet,
             };
         };
+        let back = self.filled().filter(is_up).filter(|it| it.task.since > task.assigned);
         let contest = self.evidence.contest();
         let Contest { accused, control: its } = contest;
         let case = judge(&accused, &its, quantile);
@@ -174,8 +174,10 @@ impl Roster<'_> {
             let version = job.version_of(task);
             let figures = describe(&accused, &its, &format!("a replica of version {version}"));
             Finding::Guilty(format!("it did worse after its rollout: {figures}"))
-        } else if contest.is_shared() && has_recovered(&accused) {
-            Finding::Over("the trouble was not the present program's, and is over", watch)
+        } else if contest.is_shared() && has_recovered(&accused)
+            || are_most(back.count()) && accused.missed == 0 && self.worse_requests().is_none()
+        {
+            Finding::Over("the trouble is over, and was not shown to be the program's", watch)
         } else if is_clearly_worse(&its, &accused, quantile) {
             let next = if accused.clean < accused.requests {
                 Watch { baseline: its, ..without }

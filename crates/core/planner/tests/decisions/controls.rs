@@ -36,6 +36,17 @@ fn trouble_that_reaches_the_old_program_too_fails_no_version_whatever_its_cause(
 }
 
 #[test]
+fn a_control_leaves_soon_after_an_outage_that_took_both_programs_down() {
+    let mut world = after_a_lull("promise", &["v2"]);
+    all_do(&mut world, DOWN);
+    until_controlled(&mut world);
+    world.run(20);
+    all_do(&mut world, IDLE);
+    world.run(20);
+    assert_eq!((programs(&world), proof(&world)), (vec!["v2".into()], Proof::Unproved));
+}
+
+#[test]
 fn a_version_has_time_to_reconnect_after_an_outage_and_fails_if_it_never_does() {
     for (trouble, outage) in [(FAILING, 15), (FAILING, 600), (DOWN, 40)] {
         for (lag, left) in [(3, "v2"), (60, "v1")] {
