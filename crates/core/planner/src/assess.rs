@@ -341,7 +341,7 @@ impl<'a> Survey<'a> {
             (_, Some(cause)) => {
                 (PromiseState::AtRisk, format!("{ready} of {wanted} replicas are ready: {cause}"))
             }
-            _ if self.fleet.rations.in_breach.contains(&job.id) => {
+            _ if self.fleet.in_breach.contains(&job.id) => {
                 let reason =
                     format!("late or failed requests are still ending; {}", describe(worst));
                 (PromiseState::AtRisk, reason)

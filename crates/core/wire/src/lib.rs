@@ -6,7 +6,6 @@
 
 mod absence;
 mod assignment;
-mod budget;
 mod callee;
 mod callers;
 mod digest;
@@ -24,7 +23,6 @@ mod volume;
 
 pub use absence::{Absence, Absences};
 pub use assignment::{Amendment, Assignment, Desired, Prior, Reliance, TaskAssignment};
-pub use budget::Budget;
 pub use callee::{Callee, Endpoint};
 pub use callers::{CallCounts, CallReport, CallStats, Caller, CallerId, MAX_NAMED_CALLERS, Reach};
 pub use digest::{

@@ -13,7 +13,6 @@ use super::{
     openings::Openings,
     overfill::overfill,
     reclaim::{Departures, Reclaimer, is_due, place_reclaimed},
-    reserve::RESERVE_AFTER,
     room::{Need, Room},
     round::Round,
     spread::Spread,
@@ -275,13 +274,6 @@ fn place_in_room<'a>(
         let room = round.room(id);
         if !room.takes(&need) {
             full.extend((!room.has_idle(1.0)).then_some(id));
-            // The jobs behind it in the line wait until its part of the ration has come free.
-            if room.ration.is_some_and(|it| room.fits(&need) && it.crowds_out(&need))
-                && room.welcome(&need) >= 1.0 - AS_SAFE
-                && line.unserved(job.id, survey.now) >= RESERVE_AFTER
-            {
-                round.close(id);
-            }
             continue;
         }
         let welcome = room.welcome(&need);

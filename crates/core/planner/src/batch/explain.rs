@@ -112,16 +112,11 @@ impl<'a> Survey<'a> {
         let exposed =
             open.clone().filter(|room| room.welcome(&need) < safest * (1.0 - AS_SAFE)).count();
         let open = open.count();
-        let fitting = rooms.iter().filter(|room| room.fits(&need)).count();
         let turns = counted(self.ledger.waiting().len(), "waiting job");
         let groups = [
             (short, "short of memory".to_owned()),
             (rooms.len() - short - holding, "short of open files".to_owned()),
-            (holding - fitting, "short of idle CPU, disk or link".to_owned()),
-            (
-                fitting - open,
-                "with room, but with a service that is too near its target".to_owned(),
-            ),
+            (holding - open, "short of idle CPU, disk or link".to_owned()),
             (exposed, "with room, but with a service that it may hurt".to_owned()),
             (open - exposed, format!("with room, shared in turn by {turns}")),
         ];

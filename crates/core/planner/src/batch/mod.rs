@@ -10,7 +10,6 @@ mod line;
 mod moves;
 mod openings;
 mod overfill;
-mod ration;
 mod reclaim;
 mod reserve;
 mod room;

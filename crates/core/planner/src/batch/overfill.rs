@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailbound_ledger::{Host, HostId, Job, RESOURCES, Task};
 
 use super::{
-    dispatch::{AS_SAFE, SAMPLE, least_welcome},
+    dispatch::{SAMPLE, least_welcome},
     forecast::expected,
     harm::proof,
     line::Line,
@@ -95,7 +95,6 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
         line.shares.is_contested() && position.fill == 0.0 && position.handicap <= 1.0;
     let is_stuck =
         waited >= SHARE_AFTER && (ends * SOON < 1.0 || has_nothing || !job.spec().shape.is_batch());
-    let need = Need { ample_ration: ample_ration(round, (job, &need), &safe, is_stuck), ..need };
     let mut placed = share(round, (job, need), (&hosts[0], &hosts[1]), count.min(most), is_stuck);
     // A task too small to be worth a search of its own goes into the crumbs of hosts that count as full.
     placed += round.place(job, &need, (&safest, count - placed), |room: &Room| room.takes(&need));
@@ -104,31 +103,6 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
     } else {
         reserve(round, job, safe, waited, owed > 0);
     }
-}
-
-/// A task waits for room within the rations only if some is going to come. Otherwise it goes beyond them
-/// on the most tolerant of the `hosts` that it may get, whose own throttles then decide how fast it runs.
-fn ample_ration(
-    round: &mut Round,
-    (job, need): (&Job, &Need),
-    hosts: &[HostId],
-    is_stuck: bool,
-) -> f32 {
-    let (survey, unrationed) = (round.survey, Need { ample_ration: 0.0, ..*need });
-    // Only a job's first task may crowd a host, and replicas never end to make room for each other.
-    let crowding = if job.spec().shape.is_batch() || job.live.is_empty() { STARVED } else { EVEN };
-    let rooms = hosts.iter().map(|id| *round.room(*id)).filter(|room| {
-        room.fits(need)
-            || room.shares(&unrationed, crowding)
-            || best_effort(&survey, room.host).any(|(task, job)| end_rate(&survey, task, job) > 0.0)
-    });
-    let rooms = Vec::from_iter(rooms);
-    if !is_stuck && rooms.iter().any(|room| room.ration.is_none_or(|it| it.would_take_alone(need)))
-    {
-        return need.ample_ration;
-    }
-    let limits = rooms.iter().map(|room| room.ration.map_or(1.0, |it| it.limit.min(1.0)));
-    (1.0 - AS_SAFE) * limits.fold(0.0, f32::max)
 }
 
 /// Places up to `count` of the job's tasks on busy CPU, and returns how many.

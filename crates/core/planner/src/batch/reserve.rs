@@ -18,7 +18,7 @@ use super::{
 use crate::Survey;
 
 /// A job reserves once it has been given nothing for this long, or at once against lower priorities.
-pub(super) const RESERVE_AFTER: Duration = Duration::from_secs(10);
+const RESERVE_AFTER: Duration = Duration::from_secs(10);
 /// A reservation is renewed at each review of its job, and lapses after this long without one.
 const LASTS: Duration = Duration::from_secs(30);
 /// One host in this many may be closed to any one job.

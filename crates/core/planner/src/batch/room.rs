@@ -12,7 +12,6 @@ use tailbound_wire::{BatchUse, Throttle};
 use super::{
     forecast::{LEAST_OCCUPIED, expected, occupied},
     harm::{proof, restraint, risk},
-    ration::Ration,
 };
 use crate::{Survey, measured::HostView};
 
@@ -73,13 +72,10 @@ impl PerTask {
 /// What one task takes of a host: cores, and shares of its devices.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Need {
-    pub job: JobId,
     pub forecast: Forecast,
     pub cores: f32,
     pub declared: f32,
     pub memory: Memory,
-    /// A ration of this much or more does not limit it.
-    pub ample_ration: f32,
 }
 
 impl Need {
@@ -97,14 +93,7 @@ impl Need {
         let (forecast, declared) = (expected(job), cores(size.cpu));
         let running = forecast.seconds.map_or(1.0, |it| (1.0 - TURNAROUND / it).max(0.5));
         let cores = (forecast.cores * running).max(UNPROVEN_SHARE * declared);
-        Self {
-            job: job.id,
-            forecast,
-            cores,
-            declared,
-            memory: size.memory,
-            ample_ration: f32::INFINITY,
-        }
+        Self { forecast, cores, declared, memory: size.memory }
     }
 }
 
@@ -132,8 +121,6 @@ pub(super) struct Room<'a> {
     pub(super) exposure: PerResource<f32>,
     /// Whether heavy disk work may stall committed work here unseen.
     stalls: bool,
-    /// Absent if its services bear any batch work.
-    pub(super) ration: Option<Ration<'a>>,
     floored: bool,
     /// Whether all best-effort work together was lately held to fewer cores.
     capped: bool,
@@ -162,7 +149,6 @@ impl<'a> Room<'a> {
             places: most.map_or(u32::MAX.into(), |most| i64::from(most) - placed() as i64),
             exposure: survey.exposure_of(host),
             stalls: host.hello.virtio && host.tasks.values().any(|task| task.class.is_committed()),
-            ration: Ration::at(survey, host),
             floored: false,
             capped: false,
             undisturbed: 1.0,
@@ -233,7 +219,6 @@ impl<'a> Room<'a> {
         self.declared += need.declared;
         self.memory -= need.memory;
         self.places -= 1;
-        self.ration.iter_mut().for_each(|ration| ration.charge(need));
     }
 
     /// Takes a task off, as if it had ended.
@@ -243,7 +228,6 @@ impl<'a> Room<'a> {
         self.declared -= need.declared;
         self.memory += need.memory;
         self.places += 1;
-        self.ration.iter_mut().for_each(|ration| ration.release(need));
     }
 
     /// The cores that best-effort work can share.
@@ -274,7 +258,7 @@ impl<'a> Room<'a> {
 
     /// Whether it has room for one more task.
     pub(super) fn takes(&self, need: &Need) -> bool {
-        self.fits(need) && self.has_ration(need)
+        self.holds(need) && self.has_idle(need.cores) && self.has_devices(need)
     }
 
     /// About how many such tasks it would take, one after another.
@@ -287,18 +271,9 @@ impl<'a> Room<'a> {
         }
     }
 
-    /// As [`Self::takes`], if its services' slack did not matter.
-    pub(super) fn fits(&self, need: &Need) -> bool {
-        self.holds(need) && self.has_idle(need.cores) && self.has_devices(need)
-    }
-
     /// Whether it has what tasks cannot share: memory and open files.
     pub(super) fn holds(&self, need: &Need) -> bool {
         need.memory <= self.memory && self.places > 0
-    }
-
-    fn has_ration(&self, need: &Need) -> bool {
-        self.ration.is_none_or(|ration| ration.takes(need))
     }
 
     /// Whether the devices that a task waits for can serve another.
@@ -312,7 +287,6 @@ impl<'a> Room<'a> {
     /// Whether one more task may share busy CPU, while all declare at most `times` its cores.
     pub(super) fn shares(&self, need: &Need, times: f32) -> bool {
         self.holds(need)
-            && self.has_ration(need)
             && self.committed <= HOT * self.capacity
             && self.declared + need.declared.min(self.capacity) <= times * self.capacity + ROUNDING
     }
@@ -357,16 +331,14 @@ impl<'a> Room<'a> {
 
     /// The numbers behind [`Room::takes`].
     pub(super) fn describe(&self) -> String {
-        let ration = self.ration.map(|ration| format!("; {}", ration.describe()));
         format!(
-            "{} has {:.2} of {} cores idle, {} declared by best-effort tasks, and {} of memory to spare{}{}",
+            "{} has {:.2} of {} cores idle, {} declared by best-effort tasks, and {} of memory to spare{}",
             self.host.name(),
             self.idle().max(0.0),
             self.capacity,
             self.declared,
             self.memory,
             if self.floored { ", and is throttling best-effort work" } else { "" },
-            ration.unwrap_or_default()
         )
     }
 }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use tailbound_ledger::{Job, Task};
-use tailbound_model::{Measure, Mono, PromiseState, Quantile, counted};
+use tailbound_model::{Measure, PromiseState, Quantile, counted};
 use tailbound_sketch::{Bounds, Spending};
 use tailbound_wire::{CallCounts, CallStats, CallerId};
 
-use super::{LATELY, PERIOD, Period, dilution::undiluted, quantiles};
+use super::{LATELY, Period, dilution::undiluted, quantiles};
 use crate::Survey;
 
 /// A promise is judged on its callers' requests of this time.
@@ -46,20 +46,6 @@ fn percent((missed, requests): Misses) -> String {
 }
 
 impl<'a> Survey<'a> {
-    /// The requests that callers have reported `after` that time, which it moves on, and their misses of
-    /// each target. A caller whom the others contradict is left out.
-    pub(crate) fn calls_after(&self, job: &Job, after: &mut Mono) -> (u64, Vec<(Quantile, u64)>) {
-        let periods = self.fleet.reports.services.get(&job.id);
-        let periods = periods.filter(|_| job.spec().template.measure != Measure::Spans);
-        let is_new = |it: &&Period| it.first > *after && self.now.since(it.first) >= PERIOD;
-        let new = Vec::from_iter(periods.into_iter().flatten().map(|it| &**it).filter(is_new));
-        *after = new.last().map_or(*after, |period| period.first);
-        let all = sum(new.into_iter());
-        let misses =
-            quantiles(job).map(|it| (it.1, misses_without(&all, outlier(&all, it), it.0).0));
-        (all.total().requests, misses.collect())
-    }
-
     /// The state that its callers alone would give a promise, with the evidence, if they suffer.
     pub(crate) fn callers_verdict(&self, job: &Job) -> Option<(PromiseState, String)> {
         let periods = self.fleet.reports.services.get(&job.id)?;

@@ -12,7 +12,6 @@ use super::{FULLNESS, Losses, Model, even_rate};
 use crate::{
     Survey,
     assess::describe,
-    budget::has_batch_work,
     measured::{KEPT_WINDOWS, Replica},
 };
 
@@ -112,7 +111,7 @@ impl<'a> Survey<'a> {
 
     /// The replicas with which the job would bear more batch work, if it bears little and more replicas would help.
     pub(crate) fn replicas_for_slack(&self, job: &Job, serving: &[&Replica]) -> Option<u32> {
-        let busy = self.busy_while_rationed(job, serving)?;
+        let busy = self.busy_workers(job, serving)?;
         let count = serving.len() as f32;
         (QUEUEING..1.0)
             .contains(&(busy / count))
@@ -121,16 +120,16 @@ impl<'a> Survey<'a> {
 
     /// The fewest replicas that [`Survey::replicas_for_slack`] would not add to.
     pub(crate) fn replicas_keeping_slack(&self, job: &Job, serving: &[&Replica<'a>]) -> u32 {
-        let has_use =
-            self.ledger.counts().queued > 0 || serving.iter().any(|it| has_batch_work(it.host));
-        let busy = self.busy_while_rationed(job, serving).filter(|_| has_use);
+        let has_use = self.ledger.counts().queued > 0
+            || serving.iter().any(|it| it.host.best_effort.cpu.0 > 0);
+        let busy = self.busy_workers(job, serving).filter(|_| has_use);
         busy.filter(|busy| *busy < serving.len() as f32)
             .map_or(0, |it| (it / QUEUEING).ceil() as u32)
     }
 
-    /// The sum of the shares of time for which its replicas' workers compute, if it cannot bear full hosts.
-    fn busy_while_rationed(&self, job: &Job, serving: &[&Replica]) -> Option<f32> {
-        self.fleet.rations.of(job.id).filter(|ration| *ration < 1.0)?;
+    /// The sum of the shares of time for which its replicas' workers compute, if it has a promise.
+    fn busy_workers(&self, job: &Job, serving: &[&Replica]) -> Option<f32> {
+        job.spec().template.promise.as_ref()?;
         let usages = serving.iter().filter_map(|it| it.measured).map(|(_, usage)| usage);
         Some(usages.map(|it| it.recent.cores / it.workers.map_or(1.0, f32::from)).sum())
     }

@@ -34,8 +34,8 @@ pub struct Fleet {
     /// The hosts that this server does not hear at all.
     pub silences: Arc<crate::Silences>,
     pub(crate) reports: CallReports,
-    /// How much batch work may be placed beside each service.
-    pub rations: Arc<crate::Rations>,
+    /// The services that [`Overruns`](crate::Overruns) finds over their targets.
+    pub in_breach: Arc<std::collections::BTreeSet<JobId>>,
     /// How the server judges a route's certificate, since the planner has no TLS library.
     pub certificate_check: Option<CertificateCheck>,
 }

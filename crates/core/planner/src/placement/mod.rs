@@ -14,6 +14,5 @@ pub(crate) use choose::{Query, choose_hosts};
 pub(crate) use excess::is_excess;
 pub(crate) use fit::{USE_TOLERANCE, Urgency, fixed_ports};
 pub(crate) use neighbours::Spikes;
-pub(crate) use neighbours::is_working;
 pub(crate) use staff::{Opening, grant_on, grant_openings, staff_version};
 pub(crate) use walk::{eligible_hosts, shuffled};

@@ -85,7 +85,7 @@ fn fails_promptly(survey: &Survey, resident: &Resident, spikes: Spikes) -> bool 
 }
 
 /// Whether its requests depend on a CPU or disk that a neighbour would share.
-pub(crate) fn is_working(resident: &Resident) -> bool {
+fn is_working(resident: &Resident) -> bool {
     let in_progress =
         resident.work.map_or(1.0, |it| it.requests as f32 * it.mean_span_us as f32 / 1e6);
     resident.waits_for_disk || resident.cpu.cores() as f32 >= WORKING * in_progress.min(1.0)

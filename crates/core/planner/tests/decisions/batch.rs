@@ -325,3 +325,16 @@ fn a_service_takes_free_memory_before_it_displaces_anyone() {
     let receipt = world.accept("svc x; class = 'reserved'; memory = '2GiB'");
     assert_eq!((receipt.placements[0].host.as_str(), receipt.displaced), ("h7", vec![]));
 }
+
+#[test]
+fn a_backlog_fills_a_host_whose_service_is_near_its_target() {
+    let mut world = World::new(1, 8.0);
+    let web = Program { requests: 1000, tail: 0.85, ..crate::world::HEALTHY };
+    let finite = Program { cores: 1.0, lasts: Some((8, 8)), ..IDLE };
+    world.programs.extend([("web", web), ("finite", finite)]);
+    world.accept("web web; promise = 'p99 under 25 ms at 1000 rps'");
+    world.run(20);
+    world.accept("work finite; tasks = 500");
+    world.run(1);
+    assert!(world.tasks("work").len() >= 7, "{}", world.tasks("work").len());
+}

@@ -6,7 +6,6 @@ mod backfill;
 mod bad_versions;
 mod batch;
 mod books;
-mod budgets;
 mod callers;
 mod canaries;
 mod capacity;

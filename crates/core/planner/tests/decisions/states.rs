@@ -214,13 +214,13 @@ fn a_backlog_that_is_still_draining_is_not_holding() {
     world.accept("web web; promise = 'p99 under 25 ms at 300 rps'; replicas = 3");
     world.run(60);
     let targets = world.job("web").spec().template.promise.clone().unwrap().targets;
-    let mut budgets = tailbound_planner::Budgets::default();
+    let mut overruns = tailbound_planner::Overruns::default();
     let states = [0, 50, 50, 50, 0, 4, 4].map(|late| {
         let mut second = tailbound_sketch::Recorder::new(&targets);
         second.record_many(targets[0].latency / 2, false, 300);
         second.record_many(targets[0].latency * 100, false, late);
-        budgets.enter(&world.survey(), |_| tailbound_sketch::Series::of_spans(second.summary()));
-        world.fleet.rations = budgets.rations().into();
+        overruns.enter(&world.ledger, |_| tailbound_sketch::Series::of_spans(second.summary()));
+        world.fleet.in_breach = overruns.in_breach().into();
         world.survey().assess(world.job("web")).state == Some(PromiseState::Holding)
     });
     assert_eq!(states, [true, true, false, false, true, true, true]);

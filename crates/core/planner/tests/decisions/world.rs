@@ -14,7 +14,8 @@ use tailbound_model::{
     Class, Incarnation, Memory, Millicores, Mono, Origin, Point, Profile, Resource, Resources,
     TaskId, UnixMillis,
 };
-use tailbound_planner::{Budgets, Dispatcher, Fleet, Planner, Request, Survey, Tenure};
+use tailbound_planner::{Dispatcher, Fleet, Overruns, Planner, Request, Survey, Tenure};
+use tailbound_sketch::{Recorder, Series};
 use tailbound_wire::{
     Absence, Alive, BatchUse, BudgetState, Desired, Digest, Doubt, Ending, ErrorBudget, Ground,
     Hello, Notice, NoticeKind, Phase, Report, Resident, Restraint, Strays, Tail, TaskAssignment,
@@ -38,8 +39,6 @@ pub struct Program {
     pub worst: f32,
     /// What each core of batch work on its host adds to `tail`.
     pub slowed: f32,
-    /// If it is batch work: how many times over its cores count for that, and for the CPU time of requests.
-    pub weight: f64,
     /// Its error budget, if it is not over target or failing now.
     pub budget: ErrorBudget,
     pub doubt: Option<Doubt>,
@@ -73,7 +72,6 @@ pub const IDLE: Program = Program {
     tail: 0.0,
     worst: 0.0,
     slowed: 0.0,
-    weight: 1.0,
     budget: ErrorBudget::UNSPENT,
     doubt: None,
     workers: None,
@@ -154,7 +152,7 @@ pub struct World {
     pub threads_per_core: Option<f32>,
     /// What every task is given as its `PORT`.
     pub port: u16,
-    pub budgets: Budgets,
+    overruns: Overruns,
     /// What each start of an agent has counted.
     totals: RefCell<BTreeMap<(TaskId, Incarnation), Totals>>,
     planner: Planner,
@@ -194,7 +192,7 @@ impl World {
             cap_ground: Ground::TotalUse,
             virtio: false,
             port: 80,
-            budgets: Budgets::default(),
+            overruns: Overruns::default(),
             totals: RefCell::default(),
             clock_ahead: 0,
             report_lost: false,
@@ -373,7 +371,7 @@ impl World {
         if step % 4 == 3 {
             let digests: Vec<_> = self.heard().map(|host| self.digest(host)).collect();
             digests.into_iter().for_each(|it| self.fleet.observe(Arc::new(it), self.now));
-            self.keep_budgets();
+            self.note_overruns();
         }
         self.run_batch_lane();
         let mut draft = self.draft();
@@ -495,6 +493,27 @@ impl World {
         });
     }
 
+    /// Enters a second in which every request took as long as its replica's tail.
+    fn note_overruns(&mut self) {
+        let mut merged = BTreeMap::new();
+        let survey = Survey { ledger: &self.ledger, fleet: &self.fleet, now: self.now };
+        let digests = self.heard().filter_map(|host| survey.digest(host));
+        for replica in digests.flat_map(|digest| &digest.residents) {
+            let job = self.ledger.job(replica.job);
+            if let Some(promise) = job.and_then(|job| job.spec().template.promise.as_ref())
+                && let Tail::Measured { recent, .. } = replica.tail
+            {
+                let targets = &promise.targets;
+                let all = merged.entry(replica.job).or_insert_with(|| Recorder::new(targets));
+                all.record_many(targets[0].latency.mul_f32(recent), false, replica.requests.into());
+            }
+        }
+        let requests =
+            |job| merged.get(&job).map(|it| Series::of_spans(it.summary())).unwrap_or_default();
+        self.overruns.enter(&self.ledger, requests);
+        self.fleet.in_breach = self.overruns.in_breach().into();
+    }
+
     fn slowed(&self, task: &TaskAssignment, host: &Host) -> f32 {
         let each = self.program(task).slowed;
         if each == 0.0 {
@@ -502,7 +521,7 @@ impl World {
         }
         let tasks = self.ledger.assignment(host).tasks.into_iter();
         let batch = tasks.filter(|(_, it)| it.template.class == Class::BestEffort);
-        batch.map(|(_, it)| self.program(&it)).map(|it| each * (it.cores * it.weight) as f32).sum()
+        batch.map(|(_, it)| self.program(&it)).map(|it| each * it.cores as f32).sum()
     }
 
     /// What a digest says of the host itself.

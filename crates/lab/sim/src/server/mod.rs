@@ -13,7 +13,7 @@ use tailbound_feed::{
 };
 use tailbound_ledger::{Ledger, Standing};
 use tailbound_model::{HostName, Incarnation, Mono};
-use tailbound_planner::{Budgets, Fleet, Silences, Survey};
+use tailbound_planner::{Fleet, Overruns, Silences};
 
 use self::{
     lanes::Lanes,
@@ -51,7 +51,7 @@ pub struct Server {
     published: Ledger,
     ticks: u64,
     silences: Silences,
-    budgets: Budgets,
+    overruns: Overruns,
     inquiry: Option<endpoints::Inquiry>,
 }
 
@@ -86,7 +86,7 @@ impl Server {
             published: Ledger::default(),
             ticks: 0,
             silences: Silences::default(),
-            budgets: Budgets::default(),
+            overruns: Overruns::default(),
             inquiry: None,
         }
     }
@@ -172,7 +172,7 @@ impl Server {
         self.ticks += 1;
         if self.ticks.is_multiple_of(TICKS_PER_SETTLE) {
             self.settle_history(io, now);
-            self.keep_budgets(now);
+            self.note_overruns(now);
             self.list_endpoints(io, now);
         }
         if self.ticks.is_multiple_of(TICKS_PER_INQUIRY) {
@@ -211,12 +211,12 @@ impl Server {
         }
     }
 
-    fn keep_budgets(&mut self, now: Mono) {
-        let Some(second) = self.budgets.next_due(self.time.time().second(now)) else { return };
+    fn note_overruns(&mut self, now: Mono) {
+        let Some(second) = self.overruns.next_due(self.time.time().second(now)) else { return };
         let View { ledger, fleet, .. } = &mut self.view;
         let excerpt = self.history.excerpt(second..second + 1);
-        self.budgets.enter(&Survey { ledger, fleet, now }, |job| excerpt.of(job).series);
-        fleet.rations = self.budgets.rations().into();
+        self.overruns.enter(ledger, |job| excerpt.of(job).series);
+        fleet.in_breach = self.overruns.in_breach().into();
     }
 
     pub fn copy_history(&self) -> Option<Snapshot> {

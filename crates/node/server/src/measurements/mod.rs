@@ -1,15 +1,15 @@
 //! The hosts' latest digests, which every replica keeps so that a new leader starts warm.
 
-mod budgets;
+mod overruns;
 pub mod withdrawals;
 
-use std::{mem::replace, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem::replace, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tailbound_hierarchy::Measured;
 use tailbound_ledger::Ledger;
-use tailbound_model::{MAX_MEASUREMENT_AGE, Mono};
-use tailbound_planner::{Fleet, Rations, Survey};
+use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono};
+use tailbound_planner::{Fleet, Survey};
 use tailbound_transport::clock;
 use tailbound_wire::CallReport;
 use tokio::{sync::mpsc, time::sleep};
@@ -39,7 +39,7 @@ pub struct Measurements {
     pub listings: crate::callees::Listings,
     /// The planner's view, behind a lock that is held only to clone or replace it.
     fleet: Mutex<Fleet>,
-    rations: Mutex<Arc<Rations>>,
+    in_breach: Mutex<Arc<BTreeSet<JobId>>>,
     withdrawn: withdrawals::Withdrawn,
     /// What a host last showed of an epoch after this server's.
     pub later_epoch: Mutex<Option<LaterEpoch>>,
@@ -48,7 +48,7 @@ pub struct Measurements {
 impl Measurements {
     pub fn fleet(&self) -> Fleet {
         let mut fleet = self.fleet.lock().clone();
-        fleet.rations = self.rations.lock().clone();
+        fleet.in_breach = self.in_breach.lock().clone();
         fleet
     }
 
@@ -63,7 +63,7 @@ pub async fn follow(replica: Arc<Replica>, digests: mpsc::Receiver<Measured>, ca
     tokio::select! {
         () = take_in(&replica, digests, calls) => {}
         () = withdrawals::follow(replica.clone()) => {}
-        () = budgets::keep(replica.clone()) => {}
+        () = overruns::keep(replica.clone()) => {}
         () = step_aside_when_deaf(&replica) => {}
         () = keep_room_for_the_log(&replica) => {}
     }
