@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, fs::File, pin::pin};
 
 use anyhow::Context;
-use tailbound_guard::Guard;
+use tailbound_guard::{Guard, Stashed};
 use tailbound_isolation::{Home, Isolation, Link};
 use tailbound_lifecycle::Lifecycle;
 use tailbound_model::{HostName, Incarnation, Memory, Resources};
@@ -34,7 +34,7 @@ use crate::{
     record::Record,
     residents::Residents,
     router::{Router, Seat},
-    spent_copy::SpentCopy,
+    stash,
     supervisor::{self, Parts},
     teardown::{self, Groups},
     unsent::Spool,
@@ -62,7 +62,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
             () = stop => Ok(()),
         };
         // The supervisor now stands still, so that no attempt ends after the last is saved.
-        if let Some((_, spool)) = started.get() {
+        if let Some((guard, spool)) = started.get() {
+            guard.send_attempts();
             spool.flush().await;
         }
         outcome
@@ -96,10 +97,19 @@ fn receiver(
     }
 }
 
+/// Takes over what earlier agents had counted. The spool sends their deltas, and the guard the rest.
+fn take_counts(
+    folder: &Folder,
+    own: tailbound_model::Incarnation,
+    uplink: &tailbound_hierarchy::Uplink,
+) -> std::io::Result<(Spool, Stashed)> {
+    let mut stashed = stash::place(folder).as_deref().map(Stashed::read).unwrap_or_default();
+    Ok((Spool::start(folder.unsent(), own, uplink.clone(), stashed.deltas.take())?, stashed))
+}
+
 async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::Result<()> {
     let (Node { identity, dir }, has_new_key) = enrol(&options).await?;
-    let host = identity.name().clone();
-    let cluster = identity.authority_pem().to_string();
+    let (host, cluster) = (identity.name().clone(), identity.authority_pem().to_string());
     let folder = find_folder(&options, &host, &cluster)?;
     predecessor::check_gone(&folder, &host, |it| it == cluster)?;
     let (_lock, earlier) = take_folder(&folder, &cluster).await?;
@@ -129,7 +139,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let turns = uplink::Turns::default();
     let (uplink, queries) = uplink::start(identity, options.relays.clone(), hello, turns.clone())?;
     tokio::spawn(machine.follow(uplink.clone()));
-    let spool = Spool::start(folder.unsent(), incarnation, uplink.clone())?;
+    let (spool, stashed) = take_counts(&folder, incarnation, &uplink)?;
 
     let listen = ports::span_address(otlp.port);
     let (guard, evictions) = Guard::start(tailbound_guard::Config {
@@ -140,6 +150,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         otlp: receiver(&options, &folder, listen),
         adopting,
         speeds: folder.speeds(),
+        stashed,
         ticked: Box::new(keeper::lease_renewal(&folder)?),
     })
     .with_context(|| format!("cannot receive spans on {listen}"))?;
@@ -161,7 +172,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
         isolation,
         guard.clone(),
         launcher,
-        (Volumes::new(place, &cluster), router, SpentCopy::load(dir.path(), &cluster)),
+        (Volumes::new(place, &cluster), router),
     )?;
     let parts = Parts {
         folder,
