@@ -8,13 +8,14 @@ use serde::{Deserialize, Serialize};
 use crate::{
     record::{self, Gathered, Reference},
     scenario::Scenario,
-    score::{mean, void},
+    score::{marks, mean, void},
     trial::Policy,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Calibration {
-    /// For each service, over all the requests of `own-tails`. It is 0 for one with no traffic.
+    /// For each service, over all the requests of the median block of `own-tails`, since one sick machine
+    /// would swamp a mean. It is 0 for one with no traffic.
     pub own_p99_us: Vec<u64>,
     /// For each kind of batch work, its unit at the hosts' mean speed.
     pub units: Vec<Reference>,
@@ -36,7 +37,8 @@ impl Calibration {
         let (speeds, tails) = (latest(Policy::BatchSpeeds)?, latest(Policy::OwnTails)?);
         let mut own_p99_us = vec![0; scenario.services.len()];
         for (index, _) in scenario.promised() {
-            own_p99_us[index] = mean(tails.served(index).map(|it| it.p99_us as f64)) as u64;
+            let blocks = marks(tails.served(index).map(|it| it.p99_us as f64));
+            own_p99_us[index] = blocks.map_or(0, |[median, ..]| median as u64);
         }
         let units = (0..scenario.kinds.len()).map(|kind| unit(speeds, kind));
         let void = void::reason(tails).map(String::from);

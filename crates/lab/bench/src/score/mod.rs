@@ -66,3 +66,18 @@ pub(crate) fn mean(values: impl Iterator<Item = f64>) -> f64 {
     let (sum, count) = values.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
     sum / f64::max(count, 1.0)
 }
+
+/// What half, 90% and all of them do not exceed.
+pub(crate) fn marks(values: impl IntoIterator<Item = f64>) -> Option<[f64; 3]> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    let at = |tenths: usize| values[(values.len() * tenths).div_ceil(10) - 1];
+    (!values.is_empty()).then(|| [5, 9, 10].map(at))
+}
+
+#[test]
+fn what_never_finished_counts_among_the_last() {
+    let times = (1..=19).rev().map(f64::from).chain([f64::INFINITY]);
+    assert_eq!(marks(times), Some([10.0, 18.0, f64::INFINITY]));
+    assert_eq!((marks([3.0]), marks([])), (Some([3.0; 3]), None));
+}

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use tasks::Life;
 
 use super::{
-    mean,
+    marks, mean,
     table::{head, percent, row},
     verdict::Entry,
 };
@@ -48,14 +48,6 @@ pub(super) fn print(entries: &[Entry], left: Option<f64>) {
     print_uses(&all);
     print_processes(&all);
     print_last(&all);
-}
-
-/// When half, 90% and all of them had happened.
-fn marks(times: impl IntoIterator<Item = f64>) -> Option<[f64; 3]> {
-    let mut times = Vec::from_iter(times);
-    times.sort_by(f64::total_cmp);
-    let at = |tenths: usize| times[(times.len() * tenths).div_ceil(10) - 1];
-    (!times.is_empty()).then(|| [5, 9, 10].map(at))
 }
 
 fn seconds(time: f64) -> String {
@@ -102,7 +94,11 @@ fn print_phases(all: &[Timed]) {
     println!("\nThe seconds until half, 90% and the last had finished each phase.");
     head(["Policy", "Phase", "Of", "Half", "90%", "Last"]);
     for timed @ Timed { entry, .. } in all {
-        let firsts = timed.hosts().filter(|_| !timed.lives.is_empty()).map(|host| {
+        let takes_tasks = |host: &&Record| match (entry.policy(), host.role) {
+            (Policy::Pools(split), Role::Host(at)) => at % host.run.scenario.hosts >= *split,
+            (policy, _) => policy.has_batch(),
+        };
+        let firsts = timed.hosts().filter(takes_tasks).map(|host| {
             host.seen.attempts.iter().map(|attempt| attempt.start).fold(f64::INFINITY, f64::min)
         });
         let phases = [
@@ -232,11 +228,4 @@ fn print_last(all: &[Timed]) {
             row(named.into_iter().chain([cell(|it| it.alone)]).chain(CAUSES.map(|it| cell(it.1))));
         }
     }
-}
-
-#[test]
-fn what_never_finished_counts_among_the_last() {
-    let times = (1..=19).rev().map(f64::from).chain([f64::INFINITY]);
-    assert_eq!(marks(times), Some([10.0, 18.0, f64::INFINITY]));
-    assert_eq!((marks([3.0]), marks([])), (Some([3.0; 3]), None));
 }
