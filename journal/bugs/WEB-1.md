@@ -14,7 +14,7 @@ A window lists only the targets that held throughout it, and the page read an em
 
 ## Fix
 
-`Summary::missed` judges each request by the promise of its own time, and windows give it as `missed`. If a promise with several targets changes its quantiles within one window, that is a lower bound. The chart draws each window's own target.
+`Summary::missed` judges each request by the promise of its own time, and windows give it as `missed`. The chart draws each window's own target.
 
 ## Test
 
@@ -22,9 +22,9 @@ A window lists only the targets that held throughout it, and the page read an em
 
 ## State
 
-**The remainder is open.** A merged window does not say which targets held together. Take requests of 10, 30 and 70 ms under each of two promises.
-With p99 under 20 ms and p99.9 under 60, and then p90 under 20 and p95 under 60, four miss. With both 20 ms targets first and both 60 ms targets after, three miss. The two give the same `Summary`, so an exact count needs a new stored field.
+Fixed. A merged window did not say which targets held together. Take requests of 10, 30 and 70 ms under each of two promises.
+With p99 under 20 ms and p99.9 under 60, and then p90 under 20 and p95 under 60, four miss. With both 20 ms targets first and both 60 ms targets after, three miss. The two gave the same `Summary`, so it now has a field for the requests that missed any target. Windows from before 0.6.0 keep the lower bound.
 
 Adding up any two targets whose counts make the whole was rejected. Requests with unknown times could then be counted twice under a promise that never changed.
 
-`misses_add_up_when_a_promise_with_several_targets_changes_its_quantiles` is expected to fail. It is in the [known issues](../../docs/known-issues.md).
+The test is `misses_add_up_when_a_promise_with_several_targets_changes_its_quantiles`.

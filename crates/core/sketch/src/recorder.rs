@@ -71,12 +71,15 @@ impl Recorder {
         add_if(&mut totals.errors, failed);
         totals.sum_nanos = totals.sum_nanos.saturating_add(nanos.saturating_mul(count));
         totals.max_nanos = totals.max_nanos.max(nanos);
+        let mut has_missed = failed;
         for tally in &mut totals.tallies {
             let Some(over) = is_over(tally.target.latency) else { continue };
             add_if(&mut tally.judged, true);
             add_if(&mut tally.over, over);
             add_if(&mut tally.missed, over || failed);
+            has_missed |= over;
         }
+        add_if(&mut totals.missed, has_missed);
         self.add(Bucket::of(nanos), count);
     }
 

@@ -66,6 +66,9 @@ pub struct Summary {
     pub(crate) max_nanos: u64,
     pub(crate) tallies: Box<[Tally]>,
     pub(crate) histogram: Histogram,
+    /// The requests that failed or missed any target. Releases before 0.6 did not count them.
+    #[serde(default)]
+    pub(crate) missed: u64,
 }
 
 impl Summary {
@@ -141,9 +144,13 @@ impl Summary {
         size_of_val(&*self.tallies) + self.histogram.heap_bytes()
     }
 
-    /// The requests that failed, or were late for the target of their own time. Of several targets at
-    /// one time, the one that most missed counts.
+    /// The requests that failed, or were late for any target of their own time.
     pub fn missed(&self) -> u64 {
+        self.missed.max(self.missed_by_tallies())
+    }
+
+    /// The least that the tallies allow, which is all that is known of an earlier release's requests.
+    fn missed_by_tallies(&self) -> u64 {
         let sum = |of: fn(&Tally) -> u64, quantile: Option<Quantile>| {
             let chosen = |it: &&Tally| quantile.is_none_or(|only| it.target.quantile == only);
             self.tallies.iter().filter(chosen).map(of).fold(0, u64::saturating_add)
@@ -165,6 +172,7 @@ impl Summary {
     pub(crate) fn merge_totals(&mut self, other: &Self) {
         self.count = self.count.saturating_add(other.count);
         self.errors = self.errors.saturating_add(other.errors);
+        self.missed = self.missed.saturating_add(other.missed);
         self.sum_nanos = self.sum_nanos.saturating_add(other.sum_nanos);
         self.max_nanos = self.max_nanos.max(other.max_nanos);
         other.tallies.iter().for_each(|tally| self.merge_tally(tally));
@@ -182,7 +190,7 @@ impl Summary {
         let (count, top) = self.histogram.extent();
         let consistent = count == self.count
             && top == Bucket::of(self.max_nanos)
-            && self.errors <= count
+            && self.errors.max(self.missed) <= count
             && (self.max_nanos..=self.max_nanos.saturating_mul(count)).contains(&self.sum_nanos)
             && self.tallies.iter().all(|tally| {
                 [tally.over, tally.missed, tally.judged, count].is_sorted()

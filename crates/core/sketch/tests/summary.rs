@@ -138,11 +138,10 @@ fn each_request_is_missed_by_the_promise_of_its_own_time() {
 }
 
 #[test]
-#[should_panic = "WEB-1"]
 fn misses_add_up_when_a_promise_with_several_targets_changes_its_quantiles() {
     let requests = [10, 30, 70].map(|millis| (Duration::from_millis(millis), false));
     let at = |quantile, millis| Target { quantile: Quantile(quantile), ..p99(millis) };
     let promises = [[p99(20), at(999_000, 60)], [at(900_000, 20), at(950_000, 60)]];
     let parts = promises.map(|targets| summarise(&targets, &requests));
-    assert_eq!(Summary::from_iter(&parts).missed(), 4, "WEB-1");
+    assert_eq!(Summary::from_iter(&parts).missed(), 4);
 }
