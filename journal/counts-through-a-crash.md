@@ -41,3 +41,8 @@ A sum is now numbered by the fleet second in which it began, and a task whose su
 - **The last seconds before a power cut,** and the CPU time since the last reading on disk. Keeping them would take a sync before each answer.
 
 Two losses are left that could be mended. An attempt is lost if the agent is killed between removing its cgroup and the next write. The callers' counts that a router has handed to the agent wait in the feed for their second to close, and are not stashed. Callers' coverage shows that.
+
+## Measured
+
+In one run, three exporters sent 406,653 spans with retries, while their agent was killed 36 times and stopped 4 times at random moments. The only server was paused through ten of those restarts.
+The history had exactly 406,653. The file held 49 kB. The CPU that the stash takes was not measured.
