@@ -65,6 +65,12 @@ pub struct JobSpec {
     /// The batch jobs of its team that must succeed before a run of this one starts, in order of name.
     #[serde(default)]
     pub after: Box<[crate::Name]>,
+    /// Whether its file gave a `max_replicas` equal to `replicas`, which a scale down then keeps.
+    #[serde(default)]
+    pub keeps_max: bool,
+    /// Whether proxies pass on all of a surge, though the service is then late.
+    #[serde(default)]
+    pub never_sheds: bool,
 }
 
 impl JobSpec {
@@ -73,6 +79,7 @@ impl JobSpec {
         Self {
             name,
             shape,
+            keeps_max: false,
             cpu: Millicores(1_000),
             require: BTreeMap::new(),
             spread: None,
@@ -87,6 +94,7 @@ impl JobSpec {
             max_running: None,
             after: Box::default(),
             canary: None,
+            never_sheds: false,
         }
     }
 

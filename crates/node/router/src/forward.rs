@@ -12,11 +12,12 @@ use std::{
 };
 
 use tailbound_model::Mono;
-use tailbound_routing::{Attempt, Counting, Ending, Ticket, Wait};
+use tailbound_routing::{Attempt, Counting, Ending, Loads, Outcome, Surplus, Ticket, Wait};
 use tailbound_transport::clock;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
+    dispatch::Dispatched,
     lookout::Complaint,
     service::{Chosen, Service},
 };
@@ -38,6 +39,8 @@ const OVERDUE_POLL: Duration = Duration::from_millis(250);
 pub(crate) enum Failure {
     #[error("has no ready replica")]
     NoReplica,
+    #[error(transparent)]
+    Surplus(Surplus),
     #[error("could not be reached, and has not received the request: {0}")]
     Unsent(String),
     #[error("may have received the request, but gave no answer: {0}")]
@@ -85,6 +88,9 @@ pub(crate) trait Errand: Send + Sync + 'static {
     fn is_repeatable(&self) -> bool;
 
     fn counting(&self) -> Counting;
+
+    /// For how long it lay unread at the proxy's socket.
+    fn waited(&self) -> Duration;
 
     /// For how long the caller itself has kept the request waiting.
     fn held_back(&self) -> Duration;
@@ -187,6 +193,11 @@ struct Pending<'a, E: Errand> {
     service: &'a Arc<Service>,
     errand: &'a Arc<E>,
     began: Mono,
+    /// Present if a promise covers the request.
+    dispatched: Option<Dispatched<'a>>,
+    /// For its first attempt.
+    loads: Loads,
+    is_settled: bool,
 }
 
 impl<'a, E: Errand> Pending<'a, E> {
@@ -196,14 +207,22 @@ impl<'a, E: Errand> Pending<'a, E> {
         let &[only] = open else { return None };
         let is_overdue = self.errand.counting() == Counting::Request
             && clock::now().since(only.sent) >= patience / 2 + self.errand.held_back();
-        is_overdue.then(|| self.service.lookout.complain(only))
+        is_overdue.then(|| {
+            self.service.dispatch.dispatcher.lock().handle_stall();
+            self.service.lookout.complain(only)
+        })
     }
 
     /// A replica that has `failed` the request gets it again only if no other will do: none is left, or
     /// those that are `open` cannot be reached.
     fn pick(&self, next: Attempt, open: &[Ticket], failed: &[Ticket]) -> Option<Chosen> {
         let manner = (self.errand.is_repeatable(), self.errand.counting());
-        let pick = |avoided: &[_]| self.service.pick(next, manner, avoided);
+        if next == Attempt::First {
+            let chosen = self.service.pick(next, manner, open, &self.loads)?;
+            self.dispatched.iter().for_each(|it| it.note_pick(chosen.ticket.task));
+            return Some(chosen);
+        }
+        let pick = |avoided: &[_]| self.service.pick(next, manner, avoided, &[]);
         if failed.is_empty() {
             return pick(open);
         }
@@ -224,15 +243,24 @@ impl<'a, E: Errand> Pending<'a, E> {
     }
 
     /// The request has an outcome, which counts in place of the drop.
-    fn settle(self, now: Mono) -> Wait {
-        std::mem::ManuallyDrop::new(self).wait(now)
+    fn settle(&mut self, now: Mono, outcome: fn(Duration) -> Outcome) -> Wait {
+        let wait = self.wait(now);
+        if let Some(dispatched) = &mut self.dispatched {
+            let before = dispatched.began().since(self.began);
+            dispatched.outcome = outcome(wait.took.saturating_sub(before));
+        }
+        self.is_settled = true;
+        wait
     }
 }
 
 impl<E: Errand> Drop for Pending<'_, E> {
     fn drop(&mut self) {
+        if self.is_settled {
+            return;
+        }
         let now = clock::now();
-        let wait = self.wait(now);
+        let wait = self.settle(now, Outcome::GivenUp);
         match self.errand.is_cut() {
             true => self.service.meter.lock().handle_request(now, wait, true),
             false => self.service.meter.lock().handle_abandoned(now, wait),
@@ -245,18 +273,55 @@ pub(crate) async fn forward<E: Errand>(
     service: &Arc<Service>,
     errand: &Arc<E>,
 ) -> Result<(Chosen, E::Answer), Failure> {
-    let pending = Pending { service, errand, began: clock::now() };
-    let mut outcome = race(&pending).await;
+    let (mut now, waited) = (clock::now(), errand.waited());
+    let (dispatched, loads, is_settled) = Default::default();
+    let mut pending =
+        Pending { service, errand, began: now - waited, dispatched, loads, is_settled };
+    let (mut place, mut admitted) = (None, Ok(Loads::new()));
+    if errand.counting() == Counting::Request {
+        if !waited.is_zero() {
+            place = service.dispatch.pace(waited).await;
+            now = clock::now();
+        }
+        pending.dispatched = Dispatched::begin(service, now);
+    }
+    if let Some(dispatched) = &mut pending.dispatched {
+        admitted = dispatched.admit().await;
+    }
+    let mut outcome = match admitted {
+        Ok(loads) => {
+            pending.loads = loads;
+            holding(place, pin!(race(&pending))).await
+        }
+        Err(surplus) => Err(Failure::Surplus(surplus)),
+    };
     let now = clock::now();
     match &mut outcome {
-        Ok((chosen, _)) => chosen.request_took = Some(pending.settle(now).took),
+        Ok((chosen, _)) => chosen.request_took = Some(pending.settle(now, Outcome::Answered).took),
         Err(Failure::Abandoned) => {}
+        Err(Failure::Surplus(_)) => {
+            pending.settle(now, |_| Outcome::Void);
+            service.meter.lock().handle_surplus(now);
+        }
         Err(failure) => {
-            let wait = pending.settle(now);
+            let wait = pending.settle(now, |_| Outcome::Void);
             service.meter.lock().handle_failure(now, wait, matches!(failure, Failure::Sent(_)));
         }
     }
     outcome
+}
+
+/// Keeps a `place` while `work` runs, but no longer than the time that comes with it.
+async fn holding<F: Future>(
+    place: Option<(impl Sized, Duration)>,
+    mut work: Pin<&mut F>,
+) -> F::Output {
+    if let Some((_place, limit)) = place
+        && let Ok(done) = timeout(limit, work.as_mut()).await
+    {
+        return done;
+    }
+    work.await
 }
 
 /// Dropping the attempts that have lost cancels them.
@@ -266,7 +331,8 @@ async fn race<E: Errand>(pending: &Pending<'_, E>) -> Result<(Chosen, E::Answer)
     let mut attempts = Attempts { open: Vec::new(), futures: Vec::new() };
     let mut failed = Vec::<Ticket>::new();
     let (mut fallback, mut failure) = (None, Failure::NoReplica);
-    let mut now = Instant::now();
+    let began = Instant::now();
+    let mut now = began;
     let (mut deadline, mut look_at) = (now + CONNECT_LIMIT, now + OVERDUE_POLL);
     let (mut complaint, mut is_first) = (None, true);
     loop {
@@ -294,8 +360,7 @@ async fn race<E: Errand>(pending: &Pending<'_, E>) -> Result<(Chosen, E::Answer)
         } else {
             complaint = complaint.or_else(|| pending.complain(open, wait));
             // A hedge that is refused now may still be in time a little later.
-            let soon =
-                (next == Some(Attempt::Hedge)).then(|| clock::now().since(pending.began) / 3);
+            let soon = (next == Some(Attempt::Hedge)).then(|| began.elapsed() / 3);
             wait = soon.map_or(ASK_AGAIN, |soon| soon.min(ASK_AGAIN));
         }
         let next_at = next.map(|_| now + wait);

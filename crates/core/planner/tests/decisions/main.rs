@@ -9,6 +9,7 @@ mod books;
 mod callers;
 mod canaries;
 mod capacity;
+mod controls;
 mod crowding;
 mod dependencies;
 mod deploys;

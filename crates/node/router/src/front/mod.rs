@@ -38,18 +38,18 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{io::InspectReader, sync::CancellationToken};
 
-pub(crate) use self::patience::Exchange;
+pub(crate) use self::patience::{Exchange, LOOK_INTERVAL};
 pub use self::routes::Routes;
 use self::{
     head::{Client, MAX_HEAD_BYTES, host_name},
-    patience::{GREETING_LIMIT, LOOK_INTERVAL, Verdict, Visit},
+    patience::{GREETING_LIMIT, Verdict, Visit},
 };
 use crate::{
     Folder,
     gate::Gate,
     inbound::{Caller, Terms},
     reports,
-    socket::Brittle,
+    socket::{Brittle, Waited},
     table::Table,
     worker::{BACKLOG, Shift, next_caller},
 };
@@ -205,6 +205,7 @@ impl Front {
         is_tls: bool,
     ) {
         let socket = stream.as_raw_fd();
+        let socket = (socket, Waited::at(socket));
         let (stream, address) = (Brittle::new(stream), from.ip().to_canonical());
         let is_trusted = self.settings.trusted_proxies.iter().any(|it| it.contains(&address));
         let mut client = Client { address, is_trusted, server_name: None };
@@ -223,7 +224,7 @@ impl Front {
     async fn converse(
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        socket: RawFd,
+        (socket, waited): (RawFd, Option<Waited>),
         client: Client,
         place: Arc<Connection>,
     ) {
@@ -239,7 +240,8 @@ impl Front {
         let (finish, mut is_closing) = (CancellationToken::new(), false);
         let mut connection = pin!(async {
             let heard = finish.run_until_cancelled(Caller::hear(stream)).await;
-            let Some(Ok(caller)) = heard else { return };
+            let Some(Ok(mut caller)) = heard else { return };
+            caller.waited = waited;
             visit.set_http2(caller.is_http2);
             caller.serve(&TERMS, answer, finish.cancelled()).await;
         });
