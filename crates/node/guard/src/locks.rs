@@ -1,6 +1,8 @@
 //! Finding the best-effort jobs that take a file lock which a service needs.
 //!
-//! Reading `/proc/locks` waits for the kernel, so it has a thread of its own.
+//! Reading `/proc/locks` stops every file lock on the machine for milliseconds, and SQLite takes several
+//! for each commit. So it is read only once a job holds a lock on a file that a service has open. The
+//! reader waits too, so it has a thread of its own.
 
 #[cfg(test)]
 mod tests;
@@ -20,13 +22,17 @@ use parking_lot::Mutex;
 use tailbound_controller::SharedLock;
 use tailbound_isolation::{Isolation, TaskGroup, TaskKey};
 use tailbound_model::{JobId, TaskId};
-use tailbound_transport::vital;
+use tailbound_transport::{clock, vital};
 
-/// How often the locks are listed: usually, and while a job that shares one is held back.
+/// How often it looks: usually, and while a job that shares one is held back.
 const EVERY: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(20)];
 /// How long it is believed that a locked file is none of the tasks' business: usually, and while
 /// batch work is held back. One that somebody waits for is looked into at once.
 const UNSHARED_FOR: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(1)];
+
+/// A search of the tasks' descriptors may take one part in this many of the time: usually, and while
+/// batch work is held back.
+const THRIFT: [u32; 2] = [100, 10];
 
 /// A shared lock, and an exclusive one, that a job has held for this long is not about to be let go.
 /// The second is long enough for a service that polls for the lock to have started a throttle.
@@ -143,8 +149,10 @@ impl Finder {
         tasks: &[TaskKey],
         urgent: bool,
     ) -> (BTreeMap<JobId, Sharing>, Duration) {
-        let has = |committed| tasks.iter().any(|key| key.committed == committed);
-        let text = (has(true) && has(false)).then(|| fs::read_to_string("/proc/locks").ok());
+        let began = clock::thread_cpu();
+        let text = self.needs_the_list(tasks).then(|| fs::read_to_string("/proc/locks").ok());
+        let rest = (clock::thread_cpu() - began) * THRIFT[usize::from(urgent)];
+        let rest = if text.is_some() { Duration::ZERO } else { rest };
         let locks: Vec<_> = text.flatten().unwrap_or_default().lines().filter_map(parse).collect();
         let pids = |key: &TaskKey| {
             self.isolation.task(*key).recent_pids().into_iter().zip(iter::repeat(*key))
@@ -221,7 +229,20 @@ impl Finder {
             (job, sharing)
         };
         let pause = EVERY[usize::from(urgent && !self.holdings.is_empty())];
-        (victims.iter().map(sharing).collect(), pause)
+        (victims.iter().map(sharing).collect(), pause.max(rest))
+    }
+
+    /// Whether a job may be sharing a lock with a service, going by what stops nobody.
+    fn needs_the_list(&self, tasks: &[TaskKey]) -> bool {
+        let of_class = |committed| tasks.iter().filter(move |key| key.committed == committed);
+        let pids =
+            |committed| of_class(committed).flat_map(|key| self.isolation.task(*key).recent_pids());
+        if of_class(true).next().is_none() || !self.holdings.is_empty() {
+            return !self.holdings.is_empty();
+        }
+        let held = BTreeSet::from_iter(pids(false).flat_map(held_by).map(|lock| lock.file));
+        let mut used = self.files.keys().copied().chain(pids(true).flat_map(open_files));
+        !held.is_empty() && used.any(|file| held.contains(&file))
     }
 
     /// Whether the job keeps a lock on a service's file, for which that service may yet poll.

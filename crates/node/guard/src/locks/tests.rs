@@ -212,3 +212,15 @@ fn a_lock_that_this_process_holds_is_listed_and_its_file_is_open() {
     let waiter = Lock { pid: None, file: (254, 10, 1234), is_exclusive: true, waits: true };
     assert_eq!(parse("1: -> OFDLCK ADVISORY  WRITE -1 fe:0a:1234 0 EOF"), Some(waiter));
 }
+
+#[test]
+fn the_machines_locks_are_not_stopped_for_a_job_that_locks_only_its_own_file() {
+    let mut host = Host::start("own");
+    host.run(SERVICE, "flock 0; touch ready; exec sleep 600");
+    host.run(BATCH, "exec 0>own; flock 0; touch ready; exec sleep 600");
+    let finder = Finder::new(host.isolation.clone());
+    assert!(!finder.needs_the_list(&[BATCH, SERVICE]));
+    let other = TaskKey { task: TaskId(3), ..SERVICE };
+    host.run(other, "exec 0<own; touch ready; exec sleep 600");
+    eventually("the file to be shared", || finder.needs_the_list(&[BATCH, SERVICE, other]));
+}
