@@ -1,5 +1,7 @@
 # Placing batch work by each service's budget
 
+Rations were later [measured and deleted](full-cell-ablation.md#rations-are-deleted).
+
 ## The problem
 
 On [the one-machine cell](local-cell.md), Tailbound broke 33 to 58% of one service's windows at a harvest of 0.31 to 0.54 ([prevention.md](prevention.md)). Requests cost 20 to 45% more CPU beside
