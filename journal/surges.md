@@ -85,8 +85,10 @@ Faults at peak traffic were run once before and once after, on CPUs shared with 
 | Gateway paused for 5 s | 3,882 → 3,756 | 3,094 → 1,955 | 172 → 9 |
 | Gateway killed | 63 → 28 | 2,153 → 2,227 | 903 → 214 |
 | Router paused for 5 s | 3,103 → **4,346** | 2,992 → **4,210** | 2,745 → **3,431** |
+| The same again, once before and twice after | 2,952 → **3,523, 4,279** | 2,319 → 2,235, 1,914 | 498 → 288, 2 |
 
-In the last, the starved service was already `broken` when the pause began, in the run after only. It needs repeating on quiet CPUs.
+In the third row's run after, the starved service was already `broken` when the pause began. **A paused router now fails more of its own callers' requests,** and in the last row 16.7% and 17.4% of all were missed, against 16.0%.
+The cause is not traced. The backlog is served oldest first, and its departed callers are now counted, so more may reach their clients' timeout of 2 s. Serving it newest first was not tried.
 
 A model that had not written the code tried a promise of 100 a second at 150 ms. Nothing was refused at twice the rate, or for stalls of 0.5 s. At 12 times the rate, over 100 a second were timely with either host cut off.
 
