@@ -18,7 +18,7 @@ import subprocess
 import threading
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -26,6 +26,7 @@ from record import Json
 
 T = TypeVar("T")
 HUB = "198.18.77.254"
+GATEWAY = ("127.0.0.1", 8080)
 
 ENV = {"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"}  # nothing of anyone else's cluster
 
@@ -128,7 +129,8 @@ class Cluster:
     def join_token(self, name: str, via: str, token: str | None = None) -> bool:
         """A job with secrets heeds only the labels that a host's join token gives."""
         labels = {"role": name[0]} if name in self.hosts else {}
-        status, body = self.call(via, "POST", "/v1/join-tokens", dict(role=self.nodes[name].role, name=name, labels=labels, ttl_seconds=7200), token=token)
+        role = self.nodes[name].role if name in self.nodes else "gateway"
+        status, body = self.call(via, "POST", "/v1/join-tokens", dict(role=role, name=name, labels=labels, ttl_seconds=7200), token=token)
         if status // 100 == 2:
             (self.root / f"{name}.token").write_text(body["token"])
         return status // 100 == 2
@@ -206,6 +208,21 @@ class Cluster:
                 [*self.enter(name), *map(str, argv)], env=ENV, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
             )
         n.wanted = True
+
+    @contextlib.contextmanager
+    def gateway(self, name: str, *flags: Any) -> Iterator[subprocess.Popen[bytes]]:
+        """Runs beside the clients, with the join token of that name."""
+        argv = [self.bin, "gateway", "--name", name, "--data-dir", self.root / name, "--relays", self.addresses(self.relays, 7404), *flags]
+        argv += ["--join", self.addresses(self.servers, 7401, "https://"), "--join-token-file", self.root / f"{name}.token"]
+        argv += ["--http", "%s:%d" % GATEWAY, "--https", f"{GATEWAY[0]}:8443"]
+        with open(self.out / f"{name}.log", "ab") as log:
+            process = subprocess.Popen(list(map(str, argv)), env=ENV, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        try:
+            yield process
+        finally:
+            process.terminate()
+            process.send_signal(signal.SIGCONT)
+            process.wait(30)
 
     def set_clock(self, name: str, seconds: int) -> None:
         """The wall clock of that process alone. It takes effect within a second."""

@@ -2,8 +2,10 @@
 
 import copy
 import json
+import multiprocessing
 import re
 from collections.abc import Callable, Iterable
+from concurrent.futures import ProcessPoolExecutor
 from typing import Any
 
 from cluster import T
@@ -12,6 +14,7 @@ from record import SILENT, History, Json, Record
 
 Forgery = Callable[[History], None]
 FORGERIES: list[tuple[str, tuple[str, ...], Forgery]] = []
+ORIGINAL: list[tuple[History, dict[str, set[str]]]] = []  # the record and its violations, which forked workers inherit
 
 
 def forgery(key: str, *parts: str) -> Callable[[Forgery], Forgery]:
@@ -716,24 +719,190 @@ def a_dead_replica_listed_though_one_server_measures_its_host(h: History) -> Non
     list_a_dead_straggler(h, 6.9, [None, 500])
 
 
+def others_heard(h: History, host: str, after: float) -> None:
+    for y in (y for y in h["hosts"] if y["t0"] > after):
+        y["hosts"] |= {other: [{}, {}, 500, ""] for other in y["hosts"] if other != host}
+
+
+@forgery("live_endpoints", "endpoints")
+def a_dead_replica_listed_over_7_s_after_the_others_returned(h: History) -> None:
+    list_a_dead_straggler(h, 3, [None, None])
+    others_heard(h, h["cond"][-1]["node"], h["endpoints"][0]["t0"] - 7.9)
+
+
+@forgery("endpoints", "endpoints")
+def a_straggler_unlisted_as_the_others_return(h: History) -> None:
+    x = only_list(h)
+    t, host = x["t1"] + 0.1, next(iter(x["tasks"].values()))
+    h["endpoints"].append(dict(x, t0=t, t1=t, tasks=dict(list(x["tasks"].items())[1:])))
+    behind_slow_relays(h, t - 5, t + 3, {t - 3: None, t - 0.1: None})
+    others_heard(h, host, t - 1)
+
+
+@forgery("members", "members")
+def a_dead_server_left_out_before_its_removal(h: History) -> None:
+    t = next(f for f in h["fault"] if f["name"] == "replace_server")["t0"]
+    h["cond"], h["removal"] = [dict(node="s1", what="down", o0=t, t0=t, t1=t + 2, o1=t + 2)], [dict(node="s1", t=t + 1.5)]
+    h["members"].append(dict(t0=t + 0.5, t1=t + 1, code=0, text="s2 up"))
+
+
+def settled_period(h: History, job: str, kept: bool) -> Json:
+    r = Record(h)
+    wrong = {s for step in r.misdated(job) for seconds in step for s in seconds}
+    found = [x for x in h["misses"] if x["t"] > r.end and x["start"] > r.run["t"] + 9 and not wrong & {*range(x["start"], x["end"])}]
+    return middle(found, lambda x: x["job"] == job and x["kept"] is kept and x["coverage"] == 1 and x["misses"]["least"])
+
+
+@forgery("miss_bounds", "misses")
+def one_miss_too_many(h: History) -> None:
+    misses = settled_period(h, "counter", True)["misses"]
+    misses["least"] = misses["most"] = misses["least"] + 1
+
+
+@forgery("miss_bounds", "misses")
+def a_gap_that_adds_no_miss(h: History) -> None:
+    x = settled_period(h, "x-timed", True)
+    x.update(coverage=0.5, misses=dict(least=0, most=x["misses"]["most"] // 2))
+
+
+@forgery("miss_bounds", "misses")
+def a_breach_that_was_kept(h: History) -> None:
+    settled_period(h, "victim-g1", False)["kept"] = True
+
+
+@forgery("miss_bounds", "misses")
+def unknown_though_all_was_measured(h: History) -> None:
+    settled_period(h, "counter", True)["kept"] = None
+
+
+@forgery("proven_rates", "proven")
+def a_rate_that_was_only_estimated(h: History) -> None:
+    middle(h["proven"], lambda x: x["job"].startswith("victim"))["rate"] = 1000
+
+
+def forge_expectation(h: History, promise: str, what: str, got: object) -> None:
+    next(e for e in h["expect"] if e["promise"] == promise and what in e["what"])["got"] = got
+
+
+@forgery("trials", "expect")
+def a_failing_version_that_stays(h: History) -> None:
+    forge_expectation(h, "trial", "under traffic, the version of t-failing", ["new", "complete", False])
+
+
+@forgery("rollbacks", "expect")
+def a_rollback_that_undoes_a_scale(h: History) -> None:
+    forge_expectation(h, "rollback", "the replicas of t-failing", ["old", 2, 2])
+
+
+@forgery("seals", "expect")
+def a_replica_that_starts_on_an_older_volume(h: History) -> None:
+    forge_expectation(h, "seals", "serves from a volume that was rolled back", ["forged"])
+
+
+@forgery("old_disks", "expect")
+def a_write_on_an_old_disk(h: History) -> None:
+    forge_expectation(h, "old disks", "answers", [200, 503])
+
+
+@forgery("hold", "expect")
+def an_earlier_token_that_works_too_soon(h: History) -> None:
+    forge_expectation(h, "hold", "an earlier API token", True)
+
+
+@forgery("load_tests", "user")
+def a_second_of_late_live_requests(h: History) -> None:
+    t = h["load_test"][0]["t1"]
+    for q in h["user"]:
+        q["t1"] += t - 3 < q["t0"] < t - 1
+
+
+@forgery("shares", "outside")
+def a_guaranteed_request_that_is_refused(h: History) -> None:
+    middle(h["outside"], lambda q: q["how"] == "ok")["got"] = 503
+
+
+@forgery("refusals", "outside")
+def a_refusal_that_was_delivered(h: History) -> None:
+    middle(h["outside"], lambda q: q["how"] == "ok").update(got=503, retry_after="1")
+
+
+@forgery("refusals", "callers_errors")
+def refusals_that_count_for_no_job(h: History) -> None:
+    h["callers_errors"][0]["errors"] = 0
+
+
+@forgery("silent_proxies", "silent_proxy")
+def a_paused_proxy_that_is_not_named(h: History) -> None:
+    h["silent_proxy"][-1]["reason"] = None
+
+
+@forgery("hopping", "sample")
+def a_hopping_breach_that_slows_nothing(h: History) -> None:
+    middle(h["hopping_breach"], bool)
+    a_hog_that_is_never_slowed(h)
+
+
+def unlisted_after_the_relays_return(h: History, spare: bool, commits: bool) -> None:
+    x = only_list(h)
+    t, run = x["t1"] + 0.1, h["run"][0]
+    h["endpoints"].append(dict(x, t0=t, t1=t, tasks=dict(list(x["tasks"].items())[1:])))
+    h["cond"] = [dict(node=n, what="down" if n[0] == "r" else "unheard", o0=t - 15, t0=t - 15, t1=t - 5, o1=t - 5) for n in run["relays"] + run["hosts"]]
+    h["estimate"] = [dict(t=t, each=50 if spare else 49, promised=100)]
+    h["write"] = [dict(granted(h, "probe"), t0=t - 2, t1=t - 1 if commits else t + 1)]
+
+
+@forgery("endpoints", "endpoints")
+def a_replica_unlisted_after_its_report_could_commit(h: History) -> None:
+    unlisted_after_the_relays_return(h, spare=True, commits=True)
+
+
+@forgery("endpoints", "endpoints")
+def a_replica_unlisted_though_the_promise_needs_it(h: History) -> None:
+    unlisted_after_the_relays_return(h, spare=False, commits=False)
+
+
+@forgery("tokens", "task")
+def the_secret_before_the_last(h: History) -> None:
+    notes = sorted((n for n in h["task"] if n["what"] == "secret"), key=lambda n: n["t"])
+    middle(notes, lambda n: n["digest"] != notes[0]["digest"])["digest"] = notes[0]["digest"]
+
+
+@forgery("floor_ends", "sample", "events")
+def a_floor_that_stays_on_beside_a_search(h: History) -> None:
+    a_floor_that_outlasts_its_breach(h)
+    for e in (e for page in h["events"] for e in page["events"] if "floor is lifted" in (e["reason"] or "")):
+        e["reason"] = "all best-effort work together is 88% likely to harm it"
+
+
+@forgery("quota", "write")
+def a_refusal_just_after_the_room_was_freed(h: History) -> None:
+    r, w = Record(h), granted(h, "quota")
+    t = r.committed(next(e for e in r.by_job[w["job"]] if e["kind"] == "released")["index"]) + 0.001
+    h["write"] = [x if x is w or x["kind"] != "quota" else dict(x, kind="x") for x in h["write"]]
+    h["write"] += [dict(w, job="q/forged", t0=t, t1=t, status=409, answer=dict(code="over_quota"), size=w["quota"])]
+
+
+def attempt(n: int) -> str:
+    """How that forgery fares."""
+    (key, parts, forge), (history, before) = FORGERIES[n], ORIGINAL[0]
+    h = copy.copy(history)
+    for part in parts:
+        h[part] = json.loads(json.dumps(h[part]))
+    try:
+        forge(h)
+    except (IndexError, StopIteration):
+        return "skipped"
+    if set((after := judge(h, key)[0]).violations) - before[key]:
+        return "caught"
+    return "skipped" if after.thin and not after.n else "missed"
+
+
 def prove(history: History, results: list[Result]) -> list[str]:
     """Returns the forgeries that went unnoticed."""
-    before, missed, skipped = {r.key: set(r.violations) for r in results}, [], []
-    for key, parts, forge in FORGERIES:
-        h = copy.copy(history)
-        for part in parts:
-            h[part] = json.loads(json.dumps(h[part]))
-        try:
-            forge(h)
-        except (IndexError, StopIteration):
-            skipped.append(forge.__name__)
-            continue
-        if set((after := judge(h, key)[0]).violations) - before[key]:
-            continue
-        if after.thin and not after.n:
-            skipped.append(forge.__name__)
-        else:
-            missed.append("missed " + forge.__name__)
+    ORIGINAL[:] = [(history, {r.key: set(r.violations) for r in results})]
+    with ProcessPoolExecutor(4, multiprocessing.get_context("fork")) as pool:
+        outcomes = list(pool.map(attempt, range(len(FORGERIES))))
+    skipped, missed = ([forge.__name__ for (_, _, forge), outcome in zip(FORGERIES, outcomes) if outcome == which] for which in ("skipped", "missed"))
     tried = len(FORGERIES) - len(skipped)
     print(f"doctored records: {tried - len(missed)} of {tried} caught" + (f"; nothing to forge for {skipped}" if skipped else ""))
-    return missed
+    return ["missed " + name for name in missed]

@@ -3,7 +3,9 @@
 from dataclasses import dataclass
 
 import checks.answers
+import checks.bounds
 import checks.deploys
+import checks.drills
 import checks.latency
 import checks.ledger
 import checks.operations

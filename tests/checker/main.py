@@ -13,10 +13,14 @@ import sys
 import tempfile
 import time
 import traceback
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import forgeries
+from clients import gateway, old_data, versions
 from clients.drills import Drills
+from clients.hopping import hopping_breach
 from cluster import Cluster, Log, now, sh
 from faults import lanes
 from judge import judge, show
@@ -34,6 +38,7 @@ def parse() -> argparse.Namespace:
     p.add_argument("--faults", help="a comma-separated subset, repeats allowed, of: " + " ".join(lanes.ALL) + ", or none")
     p.add_argument("--seconds", type=int, help="how long the faults go on (default: until each has had its turn)")
     p.add_argument("--no-drills", action="store_true", help="leave out the operator's drills at the end")
+    p.add_argument("--drills", help="a comma-separated subset of the drills, by the names that a run prints")
     p.add_argument("--out", type=Path, help="a new folder for the record and the nodes' logs (default: a temporary one)")
     p.add_argument("--check", type=Path, metavar="HISTORY", help="only judge this record")
     p.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
@@ -86,7 +91,7 @@ def outside(a: argparse.Namespace) -> int:
 def exercise(a: argparse.Namespace, c: Cluster, clients: Drills) -> None:
     c.build()
     began = now()
-    c.log("run", t=began, seed=a.seed, servers=c.servers, relays=c.relays, hosts=c.hosts, partial=bool(a.faults or a.seconds or a.no_drills))
+    c.log("run", t=began, seed=a.seed, servers=c.servers, relays=c.relays, hosts=c.hosts, partial=bool(a.faults or a.seconds or a.no_drills or a.drills))
     clients.begin()
     time.sleep(2)
     rng = random.Random(a.seed)
@@ -101,12 +106,33 @@ def exercise(a: argparse.Namespace, c: Cluster, clients: Drills) -> None:
     print(time.strftime("%T"), "settling", flush=True)
     clients.finish(began)
     if not a.no_drills:
-        print(time.strftime("%T"), "drills: rolling upgrade, reused port, volume move, restore, recover, full host disk", flush=True)
-        clients.rolling_upgrade()
-        clients.reused_port(faults)
-        clients.moved_volume()
-        clients.restore()
-        clients.full_host_disk(faults)
+        drill(clients, faults, a.drills)
+
+
+def drill(d: Drills, faults: lanes.Faults, only: str | None) -> None:
+    """The drills of one stage run at once. A trial spans the restarts of the servers."""
+    stages: list[dict[str, Callable[[], None]]] = [
+        dict(upgrade=d.rolling_upgrade),
+        dict(reused_port=lambda: d.reused_port(faults)),
+        dict(
+            move=d.moved_volume,
+            changed_volume=lambda: old_data.changed_volume(d),
+            trial=lambda: versions.begin_trial(d),
+            load_test=lambda: versions.shared_load_test(d),
+        ),
+        dict(gateway=lambda: gateway.drill(d)),
+        dict(hopping_breach=lambda: hopping_breach(d, faults)),
+        dict(old_disks=lambda: old_data.old_disks(d, faults)),
+        dict(trial=lambda: versions.end_trial(d)),
+        dict(restore=d.restore),
+        dict(full_disk=lambda: d.full_host_disk(faults)),
+        dict(held_restore=lambda: old_data.held_restore(d)),
+    ]
+    for stage in stages:
+        if names := [name for name in stage if not only or name in only.split(",")]:
+            print(time.strftime("%T"), "drills:", *names, flush=True)
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(lambda name: stage[name](), names))
 
 
 def inside(a: argparse.Namespace) -> int:

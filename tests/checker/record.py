@@ -29,17 +29,22 @@ def load(path: Path) -> History:
     return history
 
 
-def true_times(events: list[Json], writes: list[Json], steps: list[Json]) -> list[Json]:
-    """An event bears its leader's clock. While that is stepped, or fleet time is, it gets the time at which a client first saw a later entry acknowledged."""
+def commit_times(writes: list[Json]) -> Callable[[int], float]:
+    """For an entry, when a client first saw it or a later one acknowledged. An event's own time is that of its draft."""
     acks = sorted((w["answer"]["index"], w["t1"]) for w in writes if ok(w["status"]) and "index" in w["answer"] and w["answer"].get("changed", True))
     for i in range(len(acks) - 2, -1, -1):
         acks[i] = (acks[i][0], min(acks[i][1], acks[i + 1][1]))
+    return lambda index: float(acks[min(bisect.bisect_left(acks, (index,)), len(acks) - 1)][1])
+
+
+def true_times(events: list[Json], committed: Callable[[int], float], steps: list[Json]) -> list[Json]:
+    """An event bears its leader's clock. While that is stepped, or fleet time is, it gets the time of its commit."""
 
     def mend(e: Json) -> Json:
-        t = acks[min(bisect.bisect_left(acks, (e["index"],)), len(acks) - 1)][1]
+        t = committed(e["index"])
         return dict(e, time=t) if abs(e["time"] - t) > 0.3 and any(c["o0"] < t < c["o1"] + 1 for c in steps) else e
 
-    return [mend(e) for e in events] if acks else events
+    return [mend(e) for e in events]
 
 
 class Record:
@@ -53,7 +58,8 @@ class Record:
             self.lists[page["source"]].update((e["sequence"], e) for e in page["events"])
         self.events = [e for _, e in sorted(self.lists[self.run["servers"][-1]].items())]
         self.workers = [x for x in self.run["hosts"] if x[0] == "w"]
-        self.events = true_times(self.events, self.writes, [s for s in h["step"] if s["leader"] or s["fleet"]])
+        self.committed = commit_times(self.writes)
+        self.events = true_times(self.events, self.committed, [s for s in h["step"] if s["leader"] or s["fleet"]])
         self.by_job, self.by_task, self.conds, self.notes = defaultdict(list), defaultdict(list), defaultdict(list), defaultdict(list)
         for e in self.events:
             self.by_job[e["job"]].append(e)
@@ -98,7 +104,7 @@ class Record:
             if not s["fleet"]:
                 continue
             cuts = self.during(path, (*SILENT, "deaf", "slow"), s["o0"], s["o1"] + 3)  # a host keeps the wrong time until it hears a server
-            waits = [c["o0"] for c in cuts if job == "counter" and c["what"] in AGENT and c["node"] in self.run["hosts"]]  # spans are dated as they arrive
+            waits = [c["o0"] for c in cuts if job != "x-timed" and c["what"] in AGENT and c["node"] in self.run["hosts"]]  # spans are dated as they arrive
             true = range(int(min([s["o0"], *waits])) - 1, int(max([s["o1"]] + [c["o1"] + 2 for c in cuts])) + 4)
             found.append((true, range(true.start + s["by"], true.stop + s["by"])))
         return found

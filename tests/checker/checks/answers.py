@@ -50,7 +50,7 @@ def members(r: Record, bad: Report) -> Evidence:
     for x in r.h["members"]:
         if away := [c for c in r.during(r.run["servers"], ("down", "paused", "cut_off"), x["t0"], x["t1"]) if c["t0"] < x["t0"] and x["t1"] < c["t1"]]:
             n += 1
-            removed = "replace_server" in r.faults(x["t0"]) and all(f"{c['node']} " not in x["text"] for c in away)
+            removed = all(any(y["node"] == c["node"] and c["t0"] < y["t"] < x["t1"] for y in r.h["removal"]) and f"{c['node']} " not in x["text"] for c in away)
             if x["code"] == 0 and not removed:
                 bad(f"it exited with 0 {x['t0'] - away[0]['t0']:.1f} s after {away[0]['node']} was {away[0]['what']} {r.at(x['t0'])}: {x['text']}")
     if r.h["members"] and all(x["code"] for x in r.h["members"]):

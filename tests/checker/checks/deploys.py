@@ -60,6 +60,11 @@ def spells(r: Record, host: str) -> list[list[float]]:
     return out
 
 
+def others_returning(r: Record, host: str, t0: float, t1: float) -> bool:
+    """Whether another host was unmeasured in that time. After a shared silence, a host's is its own only 7 s after the last other's return."""
+    return any(age is None or age > 2000 for y in r.h["hosts"] if t0 < y["t0"] < t1 for other, (_, _, age, _) in y["hosts"].items() if other != host)
+
+
 @promise("every missing endpoint is on a host that has been silent for over a second", 100)
 def endpoints(r: Record, bad: Report) -> Evidence:
     """Three replicas of `web` must be listed, or else each missing one is named: one that was listed before and not stopped, on a host that is silent or has rebooted."""
@@ -88,14 +93,21 @@ def endpoints(r: Record, bad: Report) -> Evidence:
             for y in r.h["endpoints"]
         )
 
+    def uncommitted(returned: float, x: Json) -> bool:
+        return not any(ok(w["status"]) and returned + 1 < w["t0"] and w["t1"] < x["t0"] - 0.5 for w in r.writes)
+
     def cause(host: str, x: Json) -> str:
         for t0, t1 in silent[host]:  # heard again within 2 s; after a cut, TCP and the agent's reconnection may take 4 s
             heard = t1 + (4 if r.during(host, ("unheard",), t0, t1) else 2)
             if t1 - t0 > 1 and t0 + 1 < x["t1"]:
                 if x["t0"] < heard:
                     return "its host was silent"
-                if not any(ok(w["status"]) and t1 + 1 < w["t0"] and w["t1"] < x["t0"] - 0.5 for w in r.writes):
+                if uncommitted(t1, x):
                     return "no server could commit its returning host's report"
+        estimate = min(r.h["estimate"], key=lambda y: abs(y["t"] - x["t0"]), default=None)
+        if estimate and len(x["tasks"]) * estimate["each"] >= estimate["promised"]:
+            if any(c["t1"] < x["t0"] and uncommitted(c["t1"], x) for c in r.during(host, ("unheard",), 0, x["t0"])):
+                return "the others could carry the promise, and no server could commit its host's report after the relays' return"
         if r.during(r.run["relays"], ("slow",), x["t0"] - 4, x["t0"] - 2) and any(
             abs(y["t0"] - x["t0"]) < 2 and (y["hosts"][host][2] or 0) > 3000 for y in r.h["hosts"]
         ):
@@ -106,6 +118,7 @@ def endpoints(r: Record, bad: Report) -> Evidence:
             and any(2 * sum(age is None for _, _, age, _ in y.values()) < len(y) for y in reads)
             and r.during(r.run["relays"], ("slow",), x["t0"] - 2, x["t0"] - 2)
             and not r.during(x["via"], ("down",), x["t0"] - 2, x["t1"])
+            and not others_returning(r, host, x["t1"] - 6.5, x["t0"])
         ):
             return "slow relays had brought a new server most hosts' measurements, but none of its host"
         return gone(host, x)
@@ -160,7 +173,7 @@ def straggles(r: Record, host: str, x: Json) -> bool:
         return 2 * sum((age or 0) > 3000 for _, _, age, _ in y["hosts"].values()) >= len(y["hosts"])
 
     ages = [y["hosts"][host][2] for y in r.h["hosts"] if x["t0"] - 1 < y["t1"] < x["t1"]]
-    if not ages or any(age is not None and age <= 3000 for age in ages):
+    if not ages or any(age is not None and age <= 3000 for age in ages) or not others_returning(r, host, x["t0"] - 7.5, x["t1"]):
         return False
     return any(
         r.during(host, ("reboot",), c["o0"], c["o1"]) and any(c["o0"] < y["t0"] < c["o1"] and shared(y) for y in r.h["hosts"])

@@ -13,25 +13,32 @@ def touches(a: range, b: range) -> bool:
     return a.start < b.stop and b.start < a.stop
 
 
-def spans_sent(r: Record) -> tuple[dict[int, Json], dict[int, tuple[list[Span], int]]]:
-    """The processes of `counter`; and for each second the spans that were acknowledged, and how many at most were sent."""
+def exporters(r: Record, job: str) -> dict[int, Json]:
+    """The processes that sent a job's spans."""
     tasks = {}
-    for n in r.notes["counter"]:
+    for n in r.notes[job]:
         if n["what"] == "spans":
             tasks[n["pid"]] = dict(n, acked=n["first"] - 1)
         elif n["what"] == "acked":
             tasks[n["pid"]]["acked"] = n["tick"]
+    return tasks
 
-    def truth(second: int, extra: int = 0) -> list[Span]:
-        each = task.RATE // task.TICKS
-        return [
-            s
-            for t in tasks.values()
-            if t["first"] <= second * task.TICKS
-            for s in task.spans(t["task"], second)[: max(0, (t["acked"] + 1 + extra - second * task.TICKS) * each)]
-        ]
 
-    return tasks, {s: (truth(s), len(truth(s, 1))) for s in range(int(r.run["t"]) - 60, int(r.end) + 180)}
+def exported(tasks: dict[int, Json], second: int, extra: int = 0) -> list[Span]:
+    """The spans of a second that were noted as acknowledged, and those of `extra` more exports."""
+    each = task.RATE // task.TICKS
+    return [
+        s
+        for t in tasks.values()
+        if t["first"] <= second * task.TICKS and (sent := (t["acked"] + 1 + extra - second * task.TICKS) * each) > 0
+        for s in task.spans(t["task"], second, t["epoch"])[:sent]
+    ]
+
+
+def spans_sent(r: Record) -> tuple[dict[int, Json], dict[int, tuple[list[Span], int]]]:
+    """The processes of `counter`; and for each second the spans that were acknowledged, and how many at most were sent."""
+    tasks = exporters(r, "counter")
+    return tasks, {s: (exported(tasks, s), len(exported(tasks, s, 1))) for s in range(int(r.run["t"]) - 60, int(r.end) + 180)}
 
 
 @promise("every span counts once", 100)

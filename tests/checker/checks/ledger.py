@@ -226,9 +226,9 @@ def quota(r: Record, bad: Report) -> Evidence:
             if passes(live.values()):
                 bad(f"{list(live)} pass the quota at entry {e['index']}")
     made = [w for w in writes if any(e["kind"] == "submitted" for e in r.by_job[w["job"]])]
-    freed = {e["job"]: e["time"] for e in r.events if e["kind"] == "released"}
+    freed = {e["job"]: r.committed(e["index"]) for e in r.events if e["kind"] == "released"}
     for w in over:
-        if not passes([w, *(x for x in made if x["t0"] < w["t1"] and w["t0"] < freed.get(x["job"], r.end) + 0.3)]):
+        if not passes([w, *(x for x in made if x["t0"] < w["t1"] and w["t0"] < freed.get(x["job"], r.end))]):
             bad(f"{w['job']} was refused with room in the quota {r.at(w['t0'])}")
     return min(len(granted), len(over)), f"{len(granted)} jobs granted, {len(over)} refused as over the quota"
 
@@ -306,11 +306,16 @@ def command(r: Record, bad: Report) -> Evidence:
 @promise("tokens and secrets", 100)
 def tokens(r: Record, bad: Report) -> Evidence:
     n, m, used = r.expected("tokens", bad), r.expected("secrets", bad), 0
+
+    def set_between(t0: float, t1: float) -> list[str]:
+        """A task that waits in the queue gets the value of its start."""
+        return [w.get("digest", "") for w in r.writes if w["kind"] == "secret" and (ok(w["status"]) or w["status"] in UNKNOWN) and t0 < w["t0"] < t1]
+
     for w in r.h["write"]:
         if w["kind"] == "secret-use" and ok(w["status"]):
-            got = {x["digest"] for x in r.notes[w["job"]] if x["what"] == "secret"}
+            got = [x for x in r.notes[w["job"]] if x["what"] == "secret"]
             used += bool(got)
-            if got != {w["digest"]}:
+            if not got or not all(x["digest"] == w["digest"] or x["digest"] in set_between(w["t0"], x["t"]) for x in got):
                 bad(f"{w['what']}: {w['job']} got {len(got)} values, not the right one {r.at(w['t0'])}")
         elif w["kind"] == "secret-use" and w["status"] // 100 == 4 and w["status"] != 429:
             bad(f"{w['job']}, which names a secret, got {w['status']} {r.at(w['t0'])}")

@@ -1,6 +1,7 @@
 """Checks of throttling, guaranteed work and the states of promises."""
 
 import bisect
+import itertools
 import math
 import statistics
 from collections import Counter, defaultdict
@@ -75,11 +76,18 @@ def throttling_paced(r: Record, bad: Report) -> Evidence:
 @promise("the floor ends with the breach", 10)
 def floor_ends(r: Record, bad: Report) -> Evidence:
     free = defaultdict(list)
-    for b in breaches(r):  # the search may hold some jobs for longer, but only the floor holds all
+
+    def searching(host: str, t: float) -> bool:
+        """Whether the host lifted the floor after the last breach, and then began a search that suspects all jobs together."""
+        said = [e["reason"] or "" for e in r.events if e["host"] == host and t - task.PERIOD + task.BREACH < e["time"] < t]
+        after = list(itertools.dropwhile(lambda reason: "the floor is lifted" not in reason, said))
+        return any("all best-effort work together" in reason for reason in after)
+
+    for b in breaches(r):
         if b["t"] > r.run["t"] + 35 and not r.during(b["host"], (), b["t"] - 10, b["t"]):
             free[b["host"], b["t"]].append(b["free"])
     for (host, t), jobs in free.items():
-        if len(jobs) >= 4 and not any(jobs):
+        if len(jobs) >= 4 and not any(jobs) and not searching(host, t):
             bad(f"every job on {host} was still held 9 to 14 s after a breach had ended {r.at(t)}")
     return len(free), f"{len(free)} calm spells"
 

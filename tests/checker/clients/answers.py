@@ -1,5 +1,6 @@
 """Clients that race with revocations, and that ask for one fact in several ways."""
 
+import itertools
 import random
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -12,12 +13,37 @@ from record import ok
 from clients.base import MIB
 from clients.routers import RouterClients
 
+MEASURED = ("counter", "victim-g1", "victim-g2", "x-timed")  # the jobs whose every request is in the record
+
 
 class AnswerClients(RouterClients):
     def begin(self) -> None:
         super().begin()
-        for step in (self.revoked_writer, self.members, self.discovery):
+        for step in (self.revoked_writer, self.members, self.discovery, self.recent_misses, self.capacity):
             self.loop(step, 1)
+
+    def misses(self, job: str, start: int, end: int) -> int:
+        status, body, t0 = self.attempt("read", "GET", f"/v1/report?job={job}&from={start}&to={end}", via=(via := random.choice(self.c.servers)))
+        for p in body["promises"] if status == 200 else []:
+            self.log("misses", job=job, via=via, t=t0, start=body["from"], end=body["to"], kept=p["kept"], misses=p.get("misses"), coverage=p["coverage"])
+        return status
+
+    def recent_misses(self) -> None:
+        end = int(now()) - random.randrange(4)
+        self.misses(random.choice(MEASURED), end - random.randrange(2, 15), end)
+
+    def last_reads(self, began: float) -> None:
+        super().last_reads(began)
+        for job, start in itertools.product(MEASURED, range(int(began), int(now()) - 30, 10)):
+            self.misses(job, start, start + 10)
+
+    def capacity(self, job: str = "") -> None:
+        job = job or random.choice([*MEASURED, "web"])
+        status, body, _ = self.attempt("read", "GET", f"/v1/jobs/{job}/capacity")
+        if status == 200 and job == "web":
+            self.log("estimate", t=now(), each=body["rate"]["low"] / max(1, body["serving"]), promised=body["promised_rate"])
+        elif status == 200 and body.get("proven_rate"):
+            self.log("proven", job=job, t=now(), rate=body["proven_rate"])
 
     def revoked_writer(self) -> None:
         """A deployer's token writes without a pause while it is revoked."""
@@ -44,7 +70,7 @@ class AnswerClients(RouterClients):
     def members(self) -> None:
         t0 = now()
         done = self.c.cli("cluster", "members")
-        self.log("members", t0=t0, t1=now(), code=done.returncode, text=(done.stdout + done.stderr)[-400:])
+        self.log("members", t0=t0, t1=now(), code=done.returncode, text=done.stdout + done.stderr)
 
     def discovery(self) -> None:
         """The three lists of one job's endpoints, with no change between them."""

@@ -164,5 +164,14 @@ class Client:
     def job(self, name: str) -> Json:
         return self.get(f"/v1/jobs/{name}")[1]
 
+    def endpoints(self, name: str) -> Any:
+        return self.get(f"/v1/jobs/{name}/endpoints")[1].get("endpoints", [])
+
+    def serving(self, name: str, job: Json) -> Any:
+        """Applies a service, and gives its endpoints once it has rolled out."""
+        assert ok((got := self.surely(lambda: self.put("late", name, job), 20))[0]), (name, got)
+        assert until(lambda: self.job(name)["rollout"]["state"] == "complete", 60, 0.3), self.job(name)
+        return self.endpoints(name)
+
     def wait(self, test: Callable[[], T], seconds: float) -> T | bool:
         return until(lambda: self.stop.is_set() or test(), seconds, 0.4)

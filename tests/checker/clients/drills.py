@@ -21,6 +21,19 @@ from clients.observers import fetch
 
 
 class Drills(AnswerClients):
+    IDLE = {"class": "reserved", "command": ["/bin/sleep", "9999"], "cpu": 0.01, "memory": 8 * MIB, "require": {"role": "w"}}
+
+    def pids(self, name: str) -> list[int]:
+        return sorted(t["pid"] or 0 for t in self.job(name).get("tasks", []) if t["state"] == "running")
+
+    def alive(self, pids: list[int]) -> list[int]:
+        return [p for p in pids if os.path.exists(f"/proc/{p}/ns/net") and p in sum((self.c.members(h) for h in self.c.hosts), [])]
+
+    def run_idle(self, name: str, replicas: int = 1) -> list[int]:
+        self.surely(lambda: self.put("late", name, self.IDLE | dict(replicas=replicas)))
+        until(lambda: sum(map(bool, self.pids(name))) == replicas, 15)
+        return self.pids(name)
+
     def rolling_upgrade(self) -> None:
         """operations.md: one server at a time, with `tailbound doctor` before the next."""
         c, end = self.c, int(now()) - 35
@@ -71,7 +84,7 @@ class Drills(AnswerClients):
 
     def restore(self) -> None:
         """A backup, later changes, the loss of every server, and the documented restore. Then a lost quorum and `--recover`."""
-        c = self.c
+        c, up, alive, run = self.c, self.pids, self.alive, self.run_idle
 
         def said(what: str, want: object, got: object) -> None:
             (self.expect("restore", what, want, got))
@@ -81,18 +94,6 @@ class Drills(AnswerClients):
 
         def secret(name: str, value: str) -> tuple[int, Json]:
             return self.surely(lambda: self.write("late", "PUT", f"/v1/secrets/{name}", dict(value=value)))
-
-        idle = {"class": "reserved", "command": ["/bin/sleep", "9999"], "cpu": 0.01, "memory": 8 * MIB, "require": {"role": "w"}}
-
-        def up(name: str) -> list[int]:
-            return sorted(t["pid"] or 0 for t in self.get(f"/v1/jobs/{name}")[1].get("tasks", []) if t["state"] == "running")
-
-        def alive(pids: list[int]) -> list[int]:
-            return [p for p in pids if os.path.exists(f"/proc/{p}/ns/net") and p in sum((c.members(h) for h in c.hosts), [])]
-
-        def run(name: str, **more: Any) -> Any:
-            self.surely(lambda: self.put("late", name, idle | more))
-            return until(lambda: up(name), 15)
 
         def rejoin(first: str, admin: str) -> bool:
             c.start(first)
@@ -188,7 +189,7 @@ class Drills(AnswerClients):
             (self.expect("move", what, want, got))
 
         def endpoints() -> Any:
-            return self.get(f"/v1/jobs/{name}/endpoints")[1]["endpoints"]
+            return self.endpoints(name)
 
         def volumes() -> Any:
             return self.get(f"/v1/volumes?job={name}")[1]["volumes"]

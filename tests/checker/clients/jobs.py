@@ -180,7 +180,7 @@ class JobClients(Client):
 
     def secrets(self) -> None:
         value = "sEcReT-" + uuid.uuid4().hex
-        status = self.write("secret", "PUT", "/v1/secrets/shared", dict(value=value))[0]
+        status = self.write("secret", "PUT", "/v1/secrets/shared", dict(value=value), digest=hashlib.sha256(value.encode()).hexdigest())[0]
         if ok(status):
             self.secret = value  # after a refusal, tasks must still get the earlier one
         if self.secret and status != 504:

@@ -7,6 +7,7 @@ import os
 import random
 import socket
 import threading
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from time import sleep
 
@@ -129,6 +130,27 @@ def fetch(address: str, path: str, timeout: float = 3) -> tuple[int | str, bytes
         return type(error).__name__, b""
     finally:
         link.close()
+
+
+@contextlib.contextmanager
+def steadily(rate: int, ask: Callable[[], object]) -> Iterator[None]:
+    """Calls `ask` that often each second, whatever the answers."""
+    done = threading.Event()
+
+    def send() -> None:
+        with ThreadPoolExecutor(500) as pool:
+            began = now()
+            for n in itertools.count():
+                if done.wait(max(0, began + n / rate - now())):
+                    return
+                pool.submit(ask)
+
+    (sender := threading.Thread(target=send, daemon=True)).start()
+    try:
+        yield
+    finally:
+        done.set()
+        sender.join()
 
 
 def timed_traffic(c: Cluster) -> None:

@@ -163,6 +163,7 @@ class ServerFaults(Conditions):
         with self.power_off(old := c.leader()):
             c.format(old)
             via = self.rest(old)[0]
+            self.log("removal", node=old, t=now())
             removed = until(lambda: c.call(via, "DELETE", f"/v1/cluster/members/{old}")[0] in (200, 404), 20, 0.3)
             self.log("expect", promise="recovery", what="a dead server can be removed", want=True, got=removed)
             until(lambda: c.join_token(old, via), 20)
