@@ -882,6 +882,19 @@ def a_refusal_just_after_the_room_was_freed(h: History) -> None:
     h["write"] += [dict(w, job="q/forged", t0=t, t1=t, status=409, answer=dict(code="over_quota"), size=w["quota"])]
 
 
+@forgery("surges", "outside")
+def a_surge_that_makes_every_answer_late(h: History) -> None:
+    middle(h["surge"], bool)
+    for q in h["outside"]:
+        q["t1"] += 1
+
+
+@forgery("surges", "outside", "surge")
+def a_refusal_within_the_promised_rate(h: History) -> None:
+    next(q for q in h["outside"] if q["how"] == "work").update(got=503, retry_after="1")
+    h["surge"][0]["refused"] += 1
+
+
 def attempt(n: int) -> str:
     """How that forgery fares."""
     (key, parts, forge), (history, before) = FORGERIES[n], ORIGINAL[0]

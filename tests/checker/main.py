@@ -121,6 +121,7 @@ def drill(d: Drills, faults: lanes.Faults, only: str | None) -> None:
             load_test=lambda: versions.shared_load_test(d),
         ),
         dict(gateway=lambda: gateway.drill(d)),
+        dict(surge=lambda: gateway.surge(d)),
         dict(hopping_breach=lambda: hopping_breach(d, faults)),
         dict(old_disks=lambda: old_data.old_disks(d, faults)),
         dict(trial=lambda: versions.end_trial(d)),
@@ -142,6 +143,7 @@ def inside(a: argparse.Namespace) -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     sh("mount", "-t", "tmpfs", "-o", "mode=755", "promise-check", root)
     sh("mount", "--make-shared", root)
+    sh("mount", "-t", "tmpfs", "promise-check", "/dev/shm")  # agents leave files there
     shutil.copy(a.program, root / "tailbound")  # tasks run as other users, who must be able to read it
     c = Cluster(str(root / "tailbound"), root, out, sorted(os.sched_getaffinity(0)), a.servers, Log(root / "history.jsonl"))
     os.sched_setaffinity(0, c.control)

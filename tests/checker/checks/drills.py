@@ -73,6 +73,22 @@ def refusals(r: Record, bad: Report) -> Evidence:
     return len(refused), f"{len(refused)} refusals; callers' errors {[x['errors'] for x in r.h['callers_errors']]}"
 
 
+@promise("a surge is refused only above the promised rate, and the rest is answered in time", 100)
+def surges(r: Record, bad: Report) -> Evidence:
+    n = timely = 0
+    for x in r.h["surge"]:
+        sent = [q for q in r.h["outside"] if q["job"] == x["job"] and q["how"] == "work"]
+        refused = [q for q in sent if q["got"] == 503 and q["retry_after"]]
+        n, timely = len(refused), sum(q["got"] == 200 and q["t1"] - q["t0"] < x["target"] for q in sent if q["t0"] > x["t1"] - 8)
+        if early := sum(q["t0"] < x["t0"] for q in refused):
+            bad(f"{early} requests were refused below the promised rate")
+        if timely < 8 * x["promised"]:
+            bad(f"the surge's last 8 s had {timely} timely answers, at a promise of {x['promised']} a second")
+        if x["refused"] != n:
+            bad(f"the clients were refused {n} times, and the report says {x['refused']}")
+    return n, f"{n} refusals; {timely} timely answers in the last 8 s"
+
+
 @promise("a silent gateway or router is named within 3 s", 5)
 def silent_proxies(r: Record, bad: Report) -> Evidence:
     due = [x for x in r.h["silent_proxy"] if x["t0"] > x["since"] + 3]

@@ -1,4 +1,4 @@
-"""A drill of a gateway: a job hangs, a client stalls, and then the gateway and a router fall silent."""
+"""Drills of a gateway."""
 
 import http.client
 import os
@@ -46,10 +46,33 @@ def silence(d: Drills, proxy: str, pid: int) -> None:
         os.kill(pid, signal.SIGCONT)
 
 
+def expose(d: Drills, name: str, **more: object) -> None:
+    d.serving(name, SERVICE | dict(command=d.program("echo"), protocol="http", memory=96 * MIB, expose={"host": f"{name}.test"}) | more)
+
+
+def surge(d: Drills) -> None:
+    """A service that can answer 50 requests a second, and is promised 20, gets 15 and then 100."""
+    expose(d, "e-surge", promise="p99 under 500 ms at 20 rps")
+    assert until(lambda: d.c.join_token("e1", d.c.leader()), 20)
+    with d.c.gateway("e1"):
+        assert until(lambda: ask(d, "e-surge", 1, "first") == 200, 20), "the gateway does not serve"
+        start = int(now())
+        with steadily(15, lambda: ask(d, "e-surge", 1, "work")):
+            sleep(12)
+        t0 = now()
+        with steadily(100, lambda: ask(d, "e-surge", 1, "work")):
+            sleep(15)
+        sleep(5)
+        callers = d.get(f"/v1/report?job=e-surge&from={start}")[1]["promises"][0]["callers"]
+        d.log("surge", job="e-surge", t0=t0, t1=t0 + 15, promised=20, target=0.5, refused=callers.get("refused"))
+        d.delete("e-surge")
+
+
 def drill(d: Drills) -> None:
-    c, echo = d.c, SERVICE | dict(command=d.program("echo"), protocol="http", memory=96 * MIB)
-    d.serving("e-sound", echo | dict(promise="p99 under 500 ms at 200 rps", replicas=2, expose={"host": "e-sound.test"}))
-    d.serving("e-hung", echo | dict(expose={"host": "e-hung.test"}))
+    """The gateway falls silent, a job hangs, a client stalls, and a router falls silent."""
+    c = d.c
+    expose(d, "e-sound", promise="p99 under 500 ms at 200 rps", replicas=2)
+    expose(d, "e-hung")
     d.serving("e-caller", d.reserved({"host": "d1"}, "hold", "1") | dict(calls=["e-sound"]))
     assert until(lambda: c.join_token("e1", c.leader()), 20)
     with c.gateway("e1", "--max-connections", PLACES) as process:
