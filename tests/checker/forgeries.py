@@ -750,7 +750,7 @@ def settled_period(h: History, job: str, kept: bool) -> Json:
     r = Record(h)
     wrong = {s for step in r.misdated(job) for seconds in step for s in seconds}
     found = [x for x in h["misses"] if x["t"] > r.end and x["start"] > r.run["t"] + 9 and not wrong & {*range(x["start"], x["end"])}]
-    return middle(found, lambda x: x["job"] == job and x["kept"] is kept and x["coverage"] == 1 and x["misses"]["least"])
+    return middle(found, lambda x: x["job"] == job and x["kept"] is kept and x["coverage"] == 1 and x["misses"] and x["misses"]["least"])
 
 
 @forgery("miss_bounds", "misses")
@@ -893,6 +893,11 @@ def a_surge_that_makes_every_answer_late(h: History) -> None:
 def a_refusal_within_the_promised_rate(h: History) -> None:
     next(q for q in h["outside"] if q["how"] == "work").update(got=503, retry_after="1")
     h["surge"][0]["refused"] += 1
+
+
+@forgery("hopping", "hopping_breach")
+def a_host_that_gets_no_order(h: History) -> None:
+    h["hopping_breach"][0]["ordered"].pop()
 
 
 def attempt(n: int) -> str:

@@ -101,7 +101,10 @@ def silent_proxies(r: Record, bad: Report) -> Evidence:
 
 @promise("a breach that hops between hosts is throttled with no quorum and no disk", 2)
 def hopping(r: Record, bad: Report) -> Evidence:
-    """By the measure of `throttling`: from 5 s after the second bad window, a hog has half of its earlier use at most."""
+    """By the measure of `throttling`: from 5 s after the second bad window, a hog has half of its earlier use at most.
+
+    A host's own search may do as much, so its log must also name a server's order.
+    """
 
     def rate(pid: int, t0: float, t1: float) -> float:
         points = [(s["t"], s["use"][str(pid)]) for s in r.h["sample"] if t0 < s["t"] < t1 and str(pid) in s["use"]]
@@ -109,6 +112,8 @@ def hopping(r: Record, bad: Report) -> Evidence:
 
     found = {}
     for x in r.h["hopping_breach"]:
+        if x["ordered"] != x["hosts"]:
+            bad(f"of {x['hosts']}, only {x['ordered']} had been ordered to throttle")
         for p in (p for p in r.h["proc"] if p["job"] in [f"hog-cpu-{host}" for host in x["hosts"]]):
             if before := rate(p["pid"], x["t"] - 5, x["t"]):
                 found[p["host"]] = share = rate(p["pid"], x["t"] + 7, x["t"] + task.BREACH) / before

@@ -23,8 +23,10 @@ def hopping_breach(d: Drills, faults: Faults) -> None:
     sleep(max(0, epoch - 3 - now()))
     left = c.servers[: len(c.servers) // 2]
     with faults.down(*faults.rest(*left)), faults.cond(left, "disk_stall", c.freeze, c.thaw):
+        sleep(max(0, epoch + 7 - now()))
+        ordered = [host for host in hosts if "h-victim as a whole was over its target" in (c.out / f"{host}.log").read_text(errors="replace")]
         sleep(max(0, epoch + task.BREACH - now()))
-    d.log("hopping_breach", t=epoch, hosts=hosts)
+    d.log("hopping_breach", t=epoch, hosts=hosts, ordered=ordered)
     assert until(c.whole, 60)
     for name in ("h-victim", *(f"hog-cpu-{host}" for host in hosts)):
         d.delete(name)
