@@ -68,6 +68,9 @@ pub struct JobSpec {
     /// Whether its file gave a `max_replicas` equal to `replicas`, which a scale down then keeps.
     #[serde(default)]
     pub keeps_max: bool,
+    /// Whether proxies pass on all of a surge, though the service is then late.
+    #[serde(default)]
+    pub never_sheds: bool,
 }
 
 impl JobSpec {
@@ -91,6 +94,7 @@ impl JobSpec {
             max_running: None,
             after: Box::default(),
             canary: None,
+            never_sheds: false,
         }
     }
 
