@@ -900,6 +900,26 @@ def a_host_that_gets_no_order(h: History) -> None:
     h["hopping_breach"][0]["ordered"].pop()
 
 
+@forgery("endpoints", "endpoints")
+def a_replica_unlisted_behind_split_relays_though_its_host_is_heard(h: History) -> None:
+    unlisted_after_the_relays_return(h, spare=True, commits=True)
+    t = h["endpoints"][-1]["t0"]
+    behind_slow_relays(h, t - 5, t + 3, {t: 2900})
+    h["cond"][0]["what"] = "deaf"
+
+
+@forgery("cron", "events")
+def a_minute_that_is_skipped_after_a_run_has_ended(h: History) -> None:
+    rewrite_event(h, lambda e: e["kind"] == "run_started" and e["job"] == "cron-short", kind="forged")
+
+
+@forgery("counts", "latency", "cond")
+def a_span_that_an_agents_crash_loses(h: History) -> None:
+    w = full_window(h)
+    w[2], w[4], t = 399, 0.5, w[0] + 1
+    h["cond"] = [dict(node="g1", what="down", o0=t, t0=t, t1=t + 1, o1=t + 1)]
+
+
 def attempt(n: int) -> str:
     """How that forgery fares."""
     (key, parts, forge), (history, before) = FORGERIES[n], ORIGINAL[0]

@@ -1,5 +1,6 @@
 """Checks of what a report and `capacity` claim, against the requests that were really sent."""
 
+import bisect
 from collections import Counter, defaultdict
 
 import task
@@ -64,8 +65,10 @@ def is_whole(x: Json) -> bool:
 @promise("a proven rate has been served", 50)
 def proven_rates(r: Record, bad: Report) -> Evidence:
     for job in sorted({x["job"] for x in r.h["proven"]}):
-        truth = clients_count(r, job)
+        sent: list[tuple[float, int]] = [(s, n["most sent"]) for s, n in clients_count(r, job).items()]
+        ends = sorted(q["t1"] for q in r.h["timed"] if job == "x-timed")  # a host's second may begin anywhere, after a step of fleet time
+        sent += [(t, bisect.bisect(ends, t + 1) - i) for i, t in enumerate(ends)]
         for x in (x for x in r.h["proven"] if x["job"] == job):
-            if x["rate"] > (most := max((n["most sent"] for s, n in truth.items() if s < x["t"]), default=0)):
+            if x["rate"] > (most := max((n for t, n in sent if t < x["t"]), default=0)):
                 bad(f"{job} is proven at {x['rate']} a second {r.at(x['t'])}, and no second had over {most}")
     return len(r.h["proven"]), f"{len(r.h['proven'])} answers; the last were { ({x['job']: x['rate'] for x in r.h['proven']}) }"

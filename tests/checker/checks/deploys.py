@@ -96,6 +96,9 @@ def endpoints(r: Record, bad: Report) -> Evidence:
     def uncommitted(returned: float, x: Json) -> bool:
         return not any(ok(w["status"]) and returned + 1 < w["t0"] and w["t1"] < x["t0"] - 0.5 for w in r.writes)
 
+    def overdue(host: str, x: Json) -> bool:
+        return any(abs(y["t0"] - x["t0"]) < 2 and (y["hosts"][host][2] or 0) > 3000 for y in r.h["hosts"])
+
     def cause(host: str, x: Json) -> str:
         for t0, t1 in silent[host]:  # heard again within 2 s; after a cut, TCP and the agent's reconnection may take 4 s
             heard = t1 + (4 if r.during(host, ("unheard",), t0, t1) else 2)
@@ -108,9 +111,9 @@ def endpoints(r: Record, bad: Report) -> Evidence:
         if estimate and len(x["tasks"]) * estimate["each"] >= estimate["promised"]:
             if any(c["t1"] < x["t0"] and uncommitted(c["t1"], x) for c in r.during(host, ("unheard",), 0, x["t0"])):
                 return "the others could carry the promise, and no server could commit its host's report after the relays' return"
-        if r.during(r.run["relays"], ("slow",), x["t0"] - 4, x["t0"] - 2) and any(
-            abs(y["t0"] - x["t0"]) < 2 and (y["hosts"][host][2] or 0) > 3000 for y in r.h["hosts"]
-        ):
+            if r.during(r.run["relays"], ("deaf",), x["t0"] - 2, x["t0"] - 2) and overdue(host, x):
+                return "the others could carry the promise, and split relays kept its host's reports from a server"
+        if r.during(r.run["relays"], ("slow",), x["t0"] - 4, x["t0"] - 2) and overdue(host, x):
             return "its host's reports were held up in slow relays"
         reads = [y["hosts"] for y in r.h["hosts"] if x["t0"] - 2 < y["t0"] < x["t1"] + 1]  # a server that has had no measurement shows no age
         if (

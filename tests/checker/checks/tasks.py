@@ -80,8 +80,10 @@ def cron(r: Record, bad: Report) -> Evidence:
             if bisect.bisect(ends, t + 0.05) < k * r.spec[job]["tasks"] and not r.during(r.run["hosts"], ("disk_full",), 0, t):
                 bad(f"{job} began a run before the last had ended {r.at(t)}")
     minutes = range(int(r.spec["cron-short"]["t1"] // 60) + 1, int((r.end - 15) // 60) + 1)
+    ends = sorted(n["t"] for n in r.notes["cron-short"] if n["what"] == "end")
     for m in minutes:
-        if m not in started:
+        outlasted = bisect.bisect(ends, m * 60 + 60) < bisect.bisect(runs["cron-short"], m * 60) * r.spec["cron-short"]["tasks"]  # by the run before
+        if m not in started and not outlasted:
             bad(f"cron-short missed a minute {r.at(m * 60)}")
     late = max((t % 60 for t in runs["cron-short"]), default=0)
     return (
