@@ -145,7 +145,7 @@ Seeds 107912, 737417, 667740 and 481516 all failed. [Their causes](unlanded-fixe
 
 ## During 0.6.0, seed 20270110
 
-One run on eight CPUs, beside other tests, with 117 faults. It had the new seals, witnesses, trials and bounds, before the trials' last fixes. Acknowledged writes, linearizability, budgets, volumes, the throttle, and the restore and upgrade drills held. **Four checks broke, and none is traced yet.**
+One run on eight CPUs, beside other tests, with 117 faults. It had the new seals, witnesses, trials and bounds, before the trials' last fixes. Acknowledged writes, linearizability, budgets, volumes, the throttle, and the restore and upgrade drills held. **Four checks broke.** Its record is gone, so [two more runs](#seed-20270110-again) traced them.
 
 | Check | What it saw | A lead |
 |---|---|---|
@@ -153,3 +153,42 @@ One run on eight CPUs, beside other tests, with 117 faults. It had the new seals
 | No stop soon after an outage | Two replicas were stopped 4.9 s after outages of 6.8 and 8.1 s | None |
 | Coverage returns to 1 | Two seconds of one job stayed below 1 | Seconds that a clock's step repeats [now do](repeated-seconds.md), and the check does not know that |
 | Quotas | One job was refused with room in its quota, during `slow_disks` | [LCI-2](bugs/LCI-2.md) saw the same |
+
+## Seed 20270110 again
+
+A model that had written none of the product made these runs, with debug builds, on six CPUs of a machine whose other CPUs were overloaded with builds.
+
+| Run | Program | Result |
+|---|---|---|
+| 1 | About c77d9dd6 | **Failed** `endpoints`, `coverage_returns`, `tokens`, `floor_ends` and `batch` |
+| 2 | 0465c5b0, with the first fixes of the checks, and one drill | **Did not finish:** a new client crashed on a null estimate. Its record is whole, and **failed** `endpoints`, `backoff`, `cron` and the new `proven_rates` |
+
+| Run | Check | What it saw | Cause | Outcome |
+|---|---|---|---|---|
+| 1 | `endpoints` | Two healthy replicas were withdrawn for 1.2 s, 5 s after the relays' return | The check. Commits were stalled, so their host's report could not commit, and the manual lets a server spare such replicas | Excused only if the others' estimate covers the promise. The manual called that estimate "proven", and no longer does |
+| 2 | `endpoints` | One server withdrew three replicas for 1.2 s | The check. Split relays kept that host from the server for 4 s | The same, and only if a server shows the host as 3 s overdue |
+| 1 | `coverage_returns` | Two seconds kept their exact counts and half their coverage | **The product.** The servers' clocks stepped back while all relays were down, so no host repeated a second. We had guessed that the check was out of date | Open. The check stands |
+| 2 | `backoff` | Stops came 4.6 and 5.0 s after outages of 6.4 and 6.7 s | **The product:** [LST-25](bugs/LST-25.md) | Open. The check stands |
+| 1 | `batch` | Eleven jobs were unfinished 40 s after the faults | **Probably the product's rations.** Hosts with free memory ran three to five sleeping tasks each | It held in run 2, without rations |
+| 2 | `cron` | A minute had no run | The check. The run before lasted through that minute, since its evicted tasks waited 25 to 50 s | Only such a minute is excused |
+| 1 | `tokens` | A task got a later secret | The check. It set the next value while the task had been queued for 60 s | A task may have any value that was set between its submission and its start |
+| 1 | `floor_ends` | All batch jobs were held 10 s after a breach | The check. The floor had been lifted, and the search then blamed all jobs together, wrongly. That fits run 710737 | Excused only after both events |
+| 2 | `proven_rates` | 21 a second was proven, and no clock second had over 20 | The check, we think. A host's second can begin anywhere after a clock's step, and one such second had 21 | It uses a sliding second |
+| Neither | `quota` | The first run's refusal with room | Probably the check. It took a release to commit within 0.3 s of its draft, and run 1 had up to 0.7 s on slow disks | It uses the first acknowledgement of that entry or a later one, with no allowance |
+
+Each changed check has a new forgery. The model that changed them is their only reader so far.
+
+### A second reading of earlier changes
+
+| Change | Finding |
+|---|---|
+| 0.5.1's excuse in `members` | Too loose: it held before the removal was asked for, and read only the end of the output. Narrowed |
+| Its excuses in `endpoints` and `live_endpoints` | Too loose: the manual counts 7 s from the last other host's return, and neither did. Narrowed |
+| The fault runs' `reports` | Looser than in 0.5.0: a report could justify `unknown` by understating its own coverage. It no longer can if all its seconds are covered. With any real gap it still can, since the record lacks the seconds' weights |
+| The revocation in the test `without_relays_and_across_a_servers_restart_every_endpoint_stays` | Every list is still compared. But it no longer shows that a lone server answers after a restart with its relay dead, since that server now waits for a witness |
+
+### The new drills
+
+They held on c77d9dd6, but for one expectation that was mistaken: a rollout that is undone stays `failed`. `surges` did not exist then.
+On 0.5.0, `miss_bounds`, `trials`, `rollbacks`, `seals`, `old_disks`, `load_tests`, `shares` and `silent_proxies` all fail. `hold` and `surges` were not tried on it.
+`hopping` first judged only the hog's use, which a host's own search also cuts, so it now demands a server's order too.
