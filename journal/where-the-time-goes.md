@@ -38,7 +38,7 @@ The VMs' speeds differ by up to a factor of two, and a round trip takes 2 ms, so
 | **Phases: half, 90%, last, in s** | | | | | | | |
 | Hosts join | 1.9, 2.1, 2.3 | | | | | | |
 | 98 services become ready | 1.7, 2.5, 4.0 | | | | | | |
-| Hosts start a task | 2.3, 4.9, 10.1 | 0.1, 0.2, 0.2 | 0.1, 0.2, 0.2 | | | | 0.1, 0.2, 0.2 |
+| Hosts start a task | 2.3, 4.9, 10.1 | 0.1, 0.2, 0.2 | 0.1, 0.2, 0.2 | 0.1, 0.1, 0.1 | 0.1, 0.2, 0.2 | | 0.1, 0.2, 0.2 |
 | Opening tasks start | 60, no, no | 16, 159, 189 | 0, 38, 42 | 21, 44, 51 | 48, 79, 88 | | 0, 10, 12 |
 | Opening tasks finish | 142, no, no | 65, 192, no | 45, 92, no | 36, 55, 74 | 60, 90, 111 | | 14, 34, 71 |
 | The limit for the last | 60 | 60 | 43 | 43 | 43 | | 43 |
