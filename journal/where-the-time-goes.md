@@ -9,9 +9,9 @@ The main job is batch work finished on a full cell while promises hold. [The one
 
 ## The answer
 
-**Tailbound took 4.5 times the hardware's limit, and its rivals 1.8 to 2.8 times.** It finished half as much as idle priority. Its hosts were idle under a throttle for 15% of their time, and idle with no task for 8%, while hundreds of tasks were queued. The servers and agents are not the limit.
+**Tailbound took 4.5 times the hardware's limit, and its rivals 1.8 to 2.8 times.** It finished half as much as idle priority. Its hosts were idle under a throttle for 15% of their time, and idle with no task for 8%, while hundreds of tasks were queued. The servers and agents are not the limit. [Deleting rations and widening services](#after-the-first-changes) showed no gain on these machines.
 
-Both runs are **void** by [the benchmark's rule](../docs/harvest-benchmarks.md#void-runs), because other tenants took 17 to 25% of the clients' time. So they measure work and CPU time, and cannot show that any promise holds. Each is one seed, and a model made them.
+All three runs are **void** by [the benchmark's rule](../docs/harvest-benchmarks.md#void-runs), because other tenants took 16 to 42% of the time of the clients that sent traffic. So they measure work and CPU time, and cannot show that any promise holds. Each is one seed, and a model made them.
 
 ## What ran
 
@@ -77,7 +77,7 @@ Tailbound's last tasks waited for others. They were of ordinary length, and no f
 
 The slowest requests had other causes:
 
-- **One slow machine had two databases.** Tailbound put 2 of the 14 on one of 112 hosts. From second 60 other tenants took about two thirds of that host's time, and both shops failed every request for the remaining 140 s, 339,000 in all. Tailbound called the host sick at second 87 and moved the other replicas, but a volume pins a database. The requests timed out, and were not refused.
+- **One slow machine had two databases.** Tailbound put 2 of the 14 on one of 112 hosts. From second 60 other tenants took about two thirds of that host's time, and both shops failed every request for the remaining 140 s, 339,000 in all. Tailbound called the host sick at second 87 and moved the other replicas, but a volume pins a database. The requests timed out, and were not refused. In the third run, both builds put four of five databases in pairs.
 - **Three gateways' machines** lost 29 to 50% of their time, and failed 826,000 requests. HAProxy failed likewise on such machines, in the calibration and in the second run.
 
 ### With 16 callers
@@ -94,11 +94,41 @@ Seed 2, on 93 other VMs. Tailbound had 80 gateways. The targets were 40 to 167 m
 | Batch work; idle under a throttle; with no task, in % | 22.5; 13.6; 7.9 | 31.8; 0; 6.5 | 29.6; 0; 21.9 | |
 | Cores of a block's 16 proxies | 2.0 | 1.3 | 1.3 | 1.2 |
 
+### After the first changes
+
+Seed 3, on 132 other VMs, with one caller and targets of 78 to 121 ms. The two builds ran the same jobs at the same time, on different machines, which were not swapped.
+The newer is c8c57d78. It has no rations, and sizes services for full hosts. It also paces a writer on every host for a service that may share its disk, which was not merged.
+
+| | **064f6d78** | **c8c57d78** | `labels` | `alone` |
+|---|--:|--:|--:|--:|
+| Hosts | 40 | 40 | 16 | 16 |
+| Finished CPU seconds, for each 8 hosts | 1,004 | 750 | 1,763 | |
+| The limit for that work, of 210 s | 74 | 55 | 130 | |
+| **Taken ÷ limit** | **2.8** | **3.8** | 1.6 | |
+| Bad windows; with lagged seconds | 1.8%; 37% | 2.6%; 20% | 0; 0.3% | 0; 0.3% |
+| Hosts start a task: half, 90%, last | 3.2, 5.6, 5.7 | 0.2, 3.6, 6.7 | 0.2, 0.2, 0.2 | |
+| Opening tasks start | 68, no, no | 33, no, no | 19, 90, 104 | |
+| Opening tasks finish, against a limit of 55 to 60 | 112, no, no | 112, no, no | 46, 109, 159 | |
+| `shop`'s p50 and p99 in the median block, in ms | 11, 144 | 27, 1,011 | 10, 28 | 8, 34 |
+| `ledger`'s | 7, 29 | 16, 100 | 9, 27 | 5, 32 |
+| Services, in % of the hosts' time | 32.8 | 38.4 | 37.8 | 37.7 |
+| Batch work | 29.1 | 23.1 | 46.5 | 0 |
+| Tailbound's processes | 2.9 | 3.7 | 0 | 0 |
+| Kernel, tunnel and the benchmark | 5.7 | 5.6 | 7.5 | 5.9 |
+| Waiting for the disk | 1.0 | 0.2 | 1.1 | 0.8 |
+| Idle under a throttle | 11.4 | **16.7** | 0 | 0 |
+| Idle with no task | 9.1 | **3.0** | 5.3 | 48.3 |
+| Stolen | 8.0 | 9.4 | 1.7 | 7.2 |
+| Blocks whose gateway or proxy lost over 15% of its machine | 2 of 5 | 4 of 5 | 2 of 2 | 1 of 2 |
+
+**The newer build fills the hosts, and throttles then take back more than that gained.** Its idle time under a throttle rose from 7% in the first 30 s to 24% in the last. The last tasks again waited in the queue, for about 200 s.
+The loss may be luck: the same old build took 4.5 times the limit in the other runs, and `labels` drew the quietest hosts here. Two things were not traced. The newer build called no host sick, though two lost over half their time, where the older called six. It also logged 48 pacings for a shared disk, though each VM has its own virtual disk.
+
 ## What stands in the way
 
 1. **Throttles leave 15% of the hosts idle,** which is nearly as much as all the batch work that ran. The share was the same on the quietest quarter of the hosts (2% stolen) as on the worst (27%). There were 1,218 throttles and 43 named harms.
    The services have bad windows here with no batch work, so I infer that batch work pays for stalls that it did not cause. 465 throttles were floors, and 205 were freezes, some on four requests. Batch work fell from 23% to 12% of the hosts' time in two minutes.
-2. **Too few tasks run.** 196 ran on 336 CPUs. Even the rivals' one task for each CPU leaves 7% idle.
+2. **Too few tasks ran:** 196 on 336 CPUs. The newer build cuts the idle time with no task to 3%, which leaves the throttles.
 3. **Work beside a service is dearer.** Tailbound's finished opening tasks took 19% more CPU time than alone, and `idle`'s 20%, against none in a pool. With the 11% that was stolen and the 3% of its own processes, Tailbound could at best reach about 1.5 times this limit here.
 4. **Sizes churn.** 70 services had 928 resizings and 73 moves in 210 s.
 
@@ -108,5 +138,5 @@ The servers used 0.3 cores on average and 0.6 at most. An agent used 0.05, and a
 
 - **I expected separate machines to stop flattering pools.** They did not. A pooled task ran at 0.95 of its speed alone, and `pools=5` finished more than any policy that shares hosts. Filling one host no longer slows another (`batch-alone` ran at 0.88, against 0.68 on one machine), but that helps pools as much. Neither split held.
 - **Keeping the clients' CPUs awake,** which steadies the one-machine cell, nearly tripled the tails and made every second lag. The likely cause is [the hypervisor's quota](stalls.md). So the hosts and clients got spare CPUs instead.
-- **A mean over blocks is no calibration.** Two of 25 blocks had a p99 of a second. For the first run I kept the ten blocks whose clients lagged in at most a tenth of their seconds. The second took the median block, as the benchmark now does.
+- **A mean over blocks is no calibration.** Two of 25 blocks had a p99 of a second. For the first run I kept the ten blocks whose clients lagged in at most a tenth of their seconds. The others took the median block, as the benchmark now does.
 - **One replica of `shop` exited four times at its start,** on one host. Its log was not kept. These machines draw outgoing ports from the tasks' range, which every agent warned of, but that was not shown to be the cause.
