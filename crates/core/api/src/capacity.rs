@@ -39,6 +39,10 @@ bodies! {
         pub points: Vec<CapacityPoint>,
         /// The model's tail at evenly spaced rates. Empty until some rate is proven.
         pub curve: Vec<CurvePoint>,
+        /// The share by which its requests take more CPU time on a host full of batch work. Null until measured.
+        pub slowdown: Option<f64>,
+        /// What a higher `max_replicas` would gain beside the batch work that there is, as a clause.
+        pub widening: Option<String>,
     }
 
     /// The least and the most that a rate may be.

@@ -273,6 +273,7 @@ mod tests {
             origin: Origin::LoadTest,
             at: 0,
             total: 0.0,
+            pressure: 0.0,
         }
     }
 

@@ -131,6 +131,7 @@ impl Machine {
                 origin,
                 at: 0,
                 total: 0.0,
+                pressure: 0.0,
             };
             let outcome = StepOutcome { point, served, fullness: 0.0, spoiled: None };
             search.handle_step(Duration::from_secs_f64(self.seconds), outcome);

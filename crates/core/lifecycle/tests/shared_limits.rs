@@ -59,6 +59,7 @@ impl Store {
             origin: Origin::LoadTest,
             at: 0,
             total: 0.0,
+            pressure: 0.0,
         };
         let served = step.rate.min((self.capacity - self.live_rate) as f32);
         StepOutcome { point, served, fullness: 0.0, spoiled: None }

@@ -37,6 +37,8 @@ pub const ADDED: &[Added] = &[
     (3, "ClusterChange", "Write"),
     (3, "Ledger", "timeline"),
     (3, "Point", "total"),
+    (3, "Point", "pressure"),
+    (3, "Profile", "slowdown"),
     (3, "Job", "shared_limit"),
     (3, "Check", "external"),
     (3, "Users", "counted"),

@@ -156,6 +156,13 @@ impl Shape {
         }
     }
 
+    /// The most replicas or tasks that the scheduler may give it.
+    pub fn most(&self) -> u32 {
+        match *self {
+            Shape::Service { max_replicas: most, .. } | Shape::Batch { tasks: most, .. } => most,
+        }
+    }
+
     /// Whether the tasks run to completion.
     pub fn is_batch(&self) -> bool {
         matches!(self, Shape::Batch { .. })

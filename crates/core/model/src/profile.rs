@@ -56,6 +56,9 @@ pub struct Point {
     /// The requests a second that all the replicas together served in time meanwhile. 0 if only one is known to have.
     #[serde(default)]
     pub total: f32,
+    /// The share of its hosts' spare CPU that batch work used while `cores` was measured, from 0 to 1.
+    #[serde(default)]
+    pub pressure: f32,
 }
 
 impl Point {
@@ -85,4 +88,7 @@ pub struct Profile {
     pub workers: Option<u16>,
     /// Whether requests came at random, so that they would have shown a queue.
     pub random_arrivals: bool,
+    /// The share by which its requests take more CPU time on a host full of batch work, if that was measured.
+    #[serde(default)]
+    pub slowdown: Option<f32>,
 }

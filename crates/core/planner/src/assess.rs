@@ -144,6 +144,9 @@ impl<'a> Survey<'a> {
         if let Some((task, doubt)) = replicas.iter().find_map(|it| Some((it.task, it.doubt()?))) {
             reason += &format!("; task {} is in doubt, since {doubt}", task.id);
         }
+        if let Some(gain) = self.gain_of_more_replicas(job, &replicas) {
+            reason += &format!("; {gain}");
+        }
         let ready = replicas.iter().filter(|replica| replica.is_ready()).count() as u32;
         Assessment { state: Some(state), reason, over_target, tail, rate, ready }
     }

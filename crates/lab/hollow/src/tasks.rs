@@ -181,6 +181,7 @@ impl Tasks {
                 origin,
                 at: 0,
                 total: 0.0,
+                pressure: 0.0,
             };
             let profile = Profile { points: vec![point], ..Profile::default() };
             let kind =

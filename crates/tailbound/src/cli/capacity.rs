@@ -76,6 +76,16 @@ fn print(capacity: Capacity) {
             format!("{about}{count} for {} a second{}", grouped(rate), fewer.unwrap_or_default()),
         );
     }
+    if let Some(share) = capacity.slowdown {
+        let percent = share * 100.0;
+        fact(
+            "Slowdown",
+            format!("a request takes {percent:.0}% more CPU on a host full of batch work"),
+        );
+    }
+    if let Some(widening) = &capacity.widening {
+        fact("To gain", widening.clone());
+    }
     chart(&capacity).into_iter().for_each(say);
 }
 

@@ -9,6 +9,7 @@ use tailbound_wire::BudgetState;
 use super::{Model, even_rate, model::PROOF_SECONDS, scaling::NEW_RATE};
 use crate::{
     Survey,
+    health::is_batch_cleared,
     measured::{Replica, Usage},
 };
 
@@ -26,6 +27,10 @@ const NEAR_LEVELS: i32 = 6;
 /// A breach tells of capacity if it comes with this many times the traffic that has held, or with
 /// its workers saturated. Any other may be a slow dependency's.
 const NEW_HEIGHT: f32 = 1.2;
+/// Batch work counts from this [`Point::pressure`]: a breach beside it says nothing of the program's limit.
+const LEAST_PRESSURE: f32 = 0.25;
+/// A cost that rises by more than this share on a full host has risen for another reason too.
+const MAX_SLOWDOWN: f32 = 1.0;
 /// How long a breach is held against a rate that has not come again.
 const KNEE_MEMORY: Duration = Duration::from_secs(24 * 3600);
 /// A host calls it a breach this long after the first bad window.
@@ -66,6 +71,7 @@ impl<'a> Survey<'a> {
             || replicas.iter().any(|it| self.is_pressed(it));
         let is_news = shape(&profile).ne(shape(&known))
             || profile.workers != known.workers
+            || profile.slowdown.is_some() != known.slowdown.is_some()
             || is_due && profile.points.iter().zip(&known.points).any(|(a, b)| differ(a, b));
         let (version, profile) = (job.current.version, Arc::new(profile));
         (vouch || is_news).then_some(Change::Job(JobChange::Learn {
@@ -151,8 +157,13 @@ impl<'a> Survey<'a> {
         let at_limit = proven.is_some_and(|proven| rate > NEW_HEIGHT * proven.rate)
             || most(&|it| it.is_saturated());
         let seconds = mean(&|_, usage| usage.samples as f32);
-        let is_knee =
-            at_limit && !pressed && seconds >= PROOF_SECONDS && most(&|it| it.is_breaching());
+        let pressure = mean(&|it, _| self.pressure(it));
+        let is_knee = at_limit
+            && !pressed
+            && (pressure < LEAST_PRESSURE || most(&|it| is_batch_cleared(self, it.host)))
+            && seconds >= PROOF_SECONDS
+            && most(&|it| it.is_breaching());
+        let is_recorded = self.ledger.cluster_version() >= 3;
         let point = Point {
             rate,
             // A request that fails may cost anything.
@@ -171,16 +182,30 @@ impl<'a> Survey<'a> {
             },
             origin: if held || is_knee { Origin::Traffic } else { Origin::CpuOnly },
             at: self.ledger.stamp().steady.0,
-            total: if self.ledger.cluster_version() >= 3 { total } else { 0.0 },
+            total: if is_recorded { total } else { 0.0 },
+            pressure: if is_recorded { pressure } else { 0.0 },
         };
         let random_arrivals = mean(&|_, usage| u8::from(usage.arrives_at_random()).into()) > 0.5;
-        Some(Profile { points: vec![point], idle: first.idle, workers, random_arrivals })
+        let slowdown = slowdown(known, promise, &point);
+        Some(Profile { points: vec![point], idle: first.idle, workers, random_arrivals, slowdown })
     }
 
     pub(crate) fn present_worth(&self, host: &Host) -> f32 {
         let busy = self.digest(host).map(|it| it.committed_cpu + it.best_effort_cpu + it.other_cpu);
         Self::worth_at(host, busy.unwrap_or_default().cores() as f32)
     }
+}
+
+/// The [`Profile::slowdown`] that `new` shows, if what is `known` says what its rate takes with no batch work.
+fn slowdown(known: &Profile, promise: &Promise, new: &Point) -> Option<f32> {
+    let model = Model::new(known, promise);
+    let basis = model.basis(new.rate).filter(|it| it.origin != Origin::Guess && it.cold <= 1.0)?;
+    let is_telling = new.pressure >= LEAST_PRESSURE
+        && is_warm(new)
+        && (level(basis) - level(new)).abs() <= 1
+        && (known.slowdown.is_some() || basis.pressure < LEAST_PRESSURE);
+    let alone = basis.cores * new.rate / basis.rate / model.slowed(basis.pressure);
+    is_telling.then(|| ((new.cores / alone - 1.0) / new.pressure).clamp(0.0, MAX_SLOWDOWN))
 }
 
 /// Light traffic may be other requests, such as health checks. So it makes nothing cheaper, unless it
@@ -213,6 +238,7 @@ fn differ(ours: &Point, theirs: &Point) -> bool {
     apart(ours.rate, theirs.rate, NOTABLE / 2.0)
         || apart(ours.total, theirs.total, NOTABLE / 2.0)
         || apart(ours.cores, theirs.cores, NOTABLE)
+        || apart(ours.pressure + 1.0, theirs.pressure + 1.0, 2.0 * NOTABLE)
         || apart(ours.cold, theirs.cold, NOTABLE)
         || apart(ours.tail + 1.0, theirs.tail + 1.0, 2.0 * NOTABLE)
         || apart(ours.seconds.min(60.0), theirs.seconds.min(60.0), 0.4)
@@ -224,6 +250,7 @@ pub(crate) fn merged(known: &Profile, seen: Profile, promise: &Promise) -> Profi
         points: known.points.clone(),
         idle: seen.idle.or(known.idle),
         workers: seen.workers.or(known.workers),
+        slowdown: seen.slowdown.or(known.slowdown),
         ..seen
     };
     for point in seen.points {
@@ -278,11 +305,13 @@ fn add(points: &mut Vec<Point>, mut new: Point, expected: Option<super::Range>) 
             return true;
         }
         if new.cores > 0.0 {
-            (old.cores, old.cold) = (new.cores * old.rate / new.rate, new.cold);
+            old.cores = new.cores * old.rate / new.rate;
+            (old.cold, old.pressure) = (new.cold, new.pressure);
         }
         if !old.origin.tells_tail() {
             if new.cores == 0.0 {
-                (new.cores, new.cold) = (old.cores * new.rate / old.rate, old.cold);
+                new.cores = old.cores * new.rate / old.rate;
+                (new.cold, new.pressure) = (old.cold, old.pressure);
             }
             return false;
         }
@@ -295,6 +324,7 @@ fn add(points: &mut Vec<Point>, mut new: Point, expected: Option<super::Range>) 
                     rate,
                     cores,
                     cold: old.cold,
+                    pressure: old.pressure,
                     seconds: old.seconds.max(new.seconds),
                     total: old.total.max(new.total),
                     ..new
@@ -327,6 +357,7 @@ fn the_same_measurement_rescales_higher_rates_only_once() {
         origin: Origin::Traffic,
         at: 0,
         total: 0.0,
+        pressure: 0.0,
     };
     let profile = |points: &[(f32, f32)]| Profile {
         points: points.iter().copied().map(point).collect(),

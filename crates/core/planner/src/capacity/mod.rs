@@ -3,9 +3,10 @@
 //! The evidence is a [`Profile`](tailbound_model::Profile) in the ledger: what one replica did at a
 //! few rates. `learn` keeps it up to date, `inherit` passes it to the next version or to another job,
 //! and `model` reads ranges off it with the formulas of `queue`. `demand` turns those into what a
-//! job needs of its hosts, `scaling` into its number of replicas, and `report` into what its owner is told.
+//! job needs of its hosts, `scaling` and `full_hosts` into its number of replicas, and `report` into what its owner is told.
 
 mod demand;
+mod full_hosts;
 mod inherit;
 mod learn;
 mod model;

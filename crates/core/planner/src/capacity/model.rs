@@ -24,6 +24,9 @@ const LEAST_SAVING: f32 = 1.15;
 const WORKER_CORES: f32 = 1.3;
 /// A request keeps at most this many cores busy while it lasts, unless measurements show otherwise.
 const REQUEST_CORES: f32 = 3.0;
+/// Until a program has been measured with and without batch work, its requests are taken to cost this
+/// share more on a full host. Python's and Node.js's did.
+const USUAL_SLOWDOWN: f32 = 0.4;
 /// Stands for a rate with no known limit, in a search.
 const UTMOST: f32 = 1e8;
 
@@ -73,6 +76,21 @@ impl<'a> Model<'a> {
         shares.fold(0.0, f32::max)
     }
 
+    /// The wait in `queue` at `rate`, as a share of the nearest target.
+    pub(super) fn wait(self, queue: Queue, rate: f32) -> f32 {
+        self.of_targets(|rarity| queue.wait(rate, rarity))
+    }
+
+    /// How many times dearer its requests are under this [`Point::pressure`].
+    pub(super) fn slowed(self, pressure: f32) -> f32 {
+        1.0 + pressure * self.profile.slowdown.unwrap_or(USUAL_SLOWDOWN)
+    }
+
+    /// How many times cheaper its requests may be than at `point`, once warm and with no batch work.
+    fn dearness(self, point: &Point) -> f32 {
+        point.cold * self.slowed(point.pressure)
+    }
+
     pub(crate) fn points(self) -> &'a [Point] {
         &self.profile.points
     }
@@ -100,15 +118,16 @@ impl<'a> Model<'a> {
 
     pub(super) fn cores_however_far(self, rate: f32) -> Option<Range> {
         let below = self.costed().rfind(|point| point.rate <= rate);
-        let (low, high, cold) = match (below, self.costed().find(|point| point.rate > rate)) {
+        let (low, high, dearness) = match (below, self.costed().find(|point| point.rate > rate)) {
             (Some(below), Some(above)) => {
                 let along = (rate / below.rate).log(above.rate / below.rate);
                 let cores = below.cores * (above.cores / below.cores).powf(along);
-                (cores, cores, below.cold.max(above.cold))
+                (cores, cores, self.dearness(below).max(self.dearness(above)))
             }
             (None, Some(above)) => {
                 let share = rate / above.rate;
-                (above.cores * share, above.cores * share.powf(1.0 - SAVING_POWER), above.cold)
+                let high = above.cores * share.powf(1.0 - SAVING_POWER);
+                (above.cores * share, high, self.dearness(above))
             }
             (Some(below), None) => {
                 let stretch = rate / below.rate;
@@ -119,11 +138,11 @@ impl<'a> Model<'a> {
                 let is_likely = self.profile.idle.is_none() && stretch > SHORT_REACH;
                 let high = if is_likely { least } else { at(cost) };
                 let saving = below.cores.powf(-SAVING_POWER).max(LEAST_SAVING).min(stretch.sqrt());
-                (least / saving, high, below.cold)
+                (least / saving, high, self.dearness(below))
             }
             (None, None) => return None,
         };
-        Some(Range { low: low / cold, high })
+        Some(Range { low: low / dearness, high })
     }
 
     /// The part of `cores` that is background work, such as compaction, when requests come at `rate`
@@ -237,8 +256,7 @@ impl<'a> Model<'a> {
     /// The wait for `usable` cores, if its requests were even and as cheap as they may be.
     fn least_tail(self, rate: f32, usable: f32) -> f32 {
         let service = self.cores_however_far(rate).map_or(0.0, |cores| cores.low / rate);
-        let queue = Queue { servers: usable, service, variety: EVEN_REQUESTS };
-        self.of_targets(|rarity| queue.wait(rate, rarity))
+        self.wait(Queue { servers: usable, service, variety: EVEN_REQUESTS }, rate)
     }
 
     /// Its tail at `rate` on `cores`, as a share of its target.

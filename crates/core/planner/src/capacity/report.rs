@@ -30,6 +30,10 @@ pub struct Capacity {
     pub low: f32,
     /// What sets the high end, once a miss has shown it or the range is narrow.
     pub limit: Option<Limit>,
+    /// See [`Profile::slowdown`](tailbound_model::Profile::slowdown).
+    pub slowdown: Option<f32>,
+    /// What a higher `max_replicas` would gain beside batch work, as a clause.
+    pub widening: Option<String>,
     /// What was measured of one replica.
     pub points: Vec<Point>,
     /// One replica's rates, each with its tail as a share of the target.
@@ -91,6 +95,8 @@ impl<'a> Survey<'a> {
             serving,
             low: each.low * self.together(job, model, serving, room.low),
             limit: model.ceiling(room.high).map(|(_, limit)| limit).filter(is_known),
+            slowdown: job.current.profile.as_ref()?.slowdown,
+            widening: self.gain_of_more_replicas(job, &self.replicas(job)),
             points: model.points().to_vec(),
             curve: rates.filter_map(|rate| Some((rate, model.tail(rate, room.low)?))).collect(),
         })

@@ -12,7 +12,6 @@ use super::{FULLNESS, Losses, Model, even_rate};
 use crate::{
     Survey,
     assess::describe,
-    budget::has_batch_work,
     measured::{KEPT_WINDOWS, Replica},
 };
 
@@ -33,10 +32,6 @@ const RELIEF: f32 = 0.8;
 const LARGEST_STEP: f32 = 4.0;
 /// A service is calm while no more than one replica in this many is over target.
 const CALM_DIVISOR: usize = 10;
-/// A worker that is busy for more than the first share of its time queues its requests when batch work
-/// slows it. Replicas are added until it would be busy for the second.
-const QUEUEING: f32 = 0.3;
-const RELAXED: f32 = 0.22;
 
 /// Traffic that a service's replicas cannot serve.
 pub(crate) struct Overload {
@@ -110,31 +105,6 @@ impl<'a> Survey<'a> {
         replica.is_ready() && replica.measured.is_some() && served.as_secs() >= SURGE_WINDOWS as u64
     }
 
-    /// The replicas with which the job would bear more batch work, if it bears little and more replicas would help.
-    pub(crate) fn replicas_for_slack(&self, job: &Job, serving: &[&Replica]) -> Option<u32> {
-        let busy = self.busy_while_rationed(job, serving)?;
-        let count = serving.len() as f32;
-        (QUEUEING..1.0)
-            .contains(&(busy / count))
-            .then(|| (busy / RELAXED).min(2.0 * count).ceil() as u32)
-    }
-
-    /// The fewest replicas that [`Survey::replicas_for_slack`] would not add to.
-    pub(crate) fn replicas_keeping_slack(&self, job: &Job, serving: &[&Replica<'a>]) -> u32 {
-        let has_use =
-            self.ledger.counts().queued > 0 || serving.iter().any(|it| has_batch_work(it.host));
-        let busy = self.busy_while_rationed(job, serving).filter(|_| has_use);
-        busy.filter(|busy| *busy < serving.len() as f32)
-            .map_or(0, |it| (it / QUEUEING).ceil() as u32)
-    }
-
-    /// The sum of the shares of time for which its replicas' workers compute, if it cannot bear full hosts.
-    fn busy_while_rationed(&self, job: &Job, serving: &[&Replica]) -> Option<f32> {
-        self.fleet.rations.of(job.id).filter(|ration| *ration < 1.0)?;
-        let usages = serving.iter().filter_map(|it| it.measured).map(|(_, usage)| usage);
-        Some(usages.map(|it| it.recent.cores / it.workers.map_or(1.0, f32::from)).sum())
-    }
-
     fn is_swamped(&self, replica: &Replica) -> bool {
         replica.measured.is_some_and(|(_, usage)| {
             usage.windows >= FIRST_WINDOWS
@@ -152,6 +122,9 @@ impl<'a> Survey<'a> {
     /// file names. While any replica is unmeasured, or several are late, it needs all that it has.
     pub(crate) fn replicas_enough(&self, job: &'a Job, serving: &[&Replica]) -> u32 {
         let (least, now) = (job.spec().shape.count(), job.current.replicas);
+        if now <= least {
+            return now;
+        }
         let late = serving.iter().filter(|it| bad_windows(it) >= SURGE_WINDOWS).count();
         let rates = serving.iter().map(|it| {
             let (resident, usage) = it.measured?;

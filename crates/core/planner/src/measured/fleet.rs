@@ -94,7 +94,9 @@ impl Fleet {
         }
         let usage = digest.residents.iter().map(|resident| {
             let known = before.and_then(|view| view.resident(resident.task));
-            let mut usage = known.map_or_else(Usage::default, |(_, usage)| *usage).after(resident);
+            let mut usage = known
+                .map_or_else(Usage::default, |(_, usage)| *usage)
+                .after(resident, digest.best_effort_cpu.cores() as f32);
             usage.workers = digest.workers.iter().find(|it| it.0 == resident.task).map(|it| it.1);
             usage
         });

@@ -173,6 +173,15 @@ impl<'a> Survey<'a> {
         })
     }
 
+    /// See [`Point::pressure`](tailbound_model::Point::pressure).
+    pub(crate) fn pressure(&self, replica: &Replica) -> f32 {
+        let Some(((_, usage), digest)) = replica.measured.zip(self.digest(replica.host)) else {
+            return 0.0;
+        };
+        let spare = replica.host.hello.capacity.cpu - digest.committed_cpu - digest.other_cpu;
+        (usage.recent.batch / spare.max(BUSY).cores() as f32).min(1.0)
+    }
+
     /// The time since `moment` on the cluster's clock.
     pub(crate) fn since(&self, moment: Steady) -> Duration {
         self.ledger.stamp().steady.since(moment)

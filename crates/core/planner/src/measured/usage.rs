@@ -36,6 +36,8 @@ pub(crate) struct Means {
     pub(crate) p90: f32,
     /// As a share of its target.
     pub(crate) tail: f32,
+    /// The cores that batch work used on its host.
+    pub(crate) batch: f32,
     /// Bytes a second.
     sent: f32,
     /// The variance of a window's requests over their mean, which is 1 for random arrivals.
@@ -70,7 +72,7 @@ pub(crate) struct Usage {
 }
 
 impl Usage {
-    pub(crate) fn after(mut self, window: &Resident) -> Self {
+    pub(crate) fn after(mut self, window: &Resident, batch: f32) -> Self {
         // An older agent gives no totals, and only some of its windows.
         let work = window.work.filter(|_| !window.warming).unwrap_or_default();
         let [requests, failed, missed] = [work.requests, work.failed, work.missed].map(u64::from);
@@ -109,7 +111,7 @@ impl Usage {
         }
         let tail = if let Tail::Measured { recent, .. } = window.tail { recent } else { 0.0 };
         let step = last.map_or(0.0, |last| rate - last.requests as f32);
-        self.add(work, tail, if self.samples == 0 { 0.0 } else { step });
+        self.add(work, (tail, batch), if self.samples == 0 { 0.0 } else { step });
         self
     }
 
@@ -124,7 +126,7 @@ impl Usage {
         }
     }
 
-    fn add(&mut self, work: Work, tail: f32, step: f32) {
+    fn add(&mut self, work: Work, (tail, batch): (f32, f32), step: f32) {
         let (means, [least, most], rate) = (&mut self.recent, MEMORY_WINDOWS, work.requests as f32);
         self.samples = self.samples.saturating_add(1);
         let memory = (MEMORY_REQUESTS / rate).clamp(least, most).min(self.samples as f32);
@@ -134,6 +136,7 @@ impl Usage {
         follow(&mut means.mean, work.mean_span_us as f32 / 1e6);
         follow(&mut means.p50, work.p50_us as f32 / 1e6);
         follow(&mut means.p90, work.p90_us as f32 / 1e6);
+        follow(&mut means.batch, batch);
         follow(&mut means.sent, work.sent_bytes as f32);
         follow(&mut means.dispersion, step * step / (2.0 * means.rate));
         // The host pools the tail over windows, some of which are of the level before.

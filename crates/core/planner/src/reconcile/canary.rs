@@ -11,7 +11,7 @@ use crate::{CanaryState, Planner, Survey, canary::places_kept, measured::Replica
 /// A hold may last for hours, so replicas still leave bad hosts, and a surge still adds some. Sizes
 /// wait, since they are learned for one program at a time.
 pub(super) const UPKEEP: [Duty; 3] =
-    [Planner::leave_overbooked_host, Planner::leave_slow_host, Planner::meet_surge];
+    [Planner::leave_overbooked_host, Planner::leave_slow_host, Planner::autoscale];
 
 /// Whether its host can keep a replica that fills no place.
 pub(super) fn may_stay(Replica { task, host, .. }: &Replica) -> bool {

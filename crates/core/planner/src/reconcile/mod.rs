@@ -28,6 +28,7 @@ mod trial;
 mod turns;
 mod unverified;
 mod verdict;
+mod width;
 mod wish;
 
 use std::time::Duration;
@@ -57,7 +58,7 @@ const VISIT_COST: usize = 10;
 type Duty = fn(&mut Planner, &Survey, &mut Transaction, &Roster) -> Result<(), String>;
 
 /// What cannot wait for a rollout or a move to end.
-const URGENT: [Duty; 2] = [Planner::leave_slow_host, Planner::meet_surge];
+const URGENT: [Duty; 2] = [Planner::leave_slow_host, Planner::autoscale];
 
 /// What a service with no replacement under way may need, most pressing first.
 const UPKEEP: [Duty; 5] = [

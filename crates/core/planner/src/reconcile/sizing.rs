@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::{Change, Job, JobChange, Transaction};
+use tailbound_ledger::{Change, Conflict, Job, JobChange, Transaction};
 use tailbound_model::{Millicores, counted};
 
 use super::{
-    autoscale::max_replicas,
     precedence::{is_set_aside, take_precedence},
     roster::Roster,
     step,
@@ -127,7 +126,7 @@ impl Planner {
         reason: &str,
     ) -> bool {
         let replicas = job.current.replicas;
-        [replicas + 1, max_replicas(job)].into_iter().any(|count| {
+        [replicas + 1, job.spec().shape.most()].into_iter().any(|count| {
             let part =
                 Millicores::from_cores(need.cores() * f64::from(replicas) / f64::from(count));
             self.add_replicas(
@@ -152,14 +151,24 @@ impl Planner {
         let mut trial = transaction.clone();
         let evidence = openings[0].reason.as_deref().unwrap_or_default();
         let reason = format!("{} of {cpu}: {evidence}", counted(replicas, "replica"));
-        let size = JobChange::Size { job: job.id, cpu, replicas, reason };
-        trial.push(Change::Job(size)).map_err(|_| openings.len() as u32 / 2)?;
+        set_size(&mut trial, job, (cpu, replicas), reason)
+            .map_err(|_| openings.len() as u32 / 2)?;
         let grown = trial.ledger().job(job.id).cloned().ok_or(0_u32)?;
         grant_openings(survey, &mut self.rng, &mut trial, (&grown, Urgency::Owed), openings)
             .map_err(|no_room| no_room.fitting)?;
         *transaction = trial;
         Ok(())
     }
+}
+
+/// Sets the CPU of the job's new replicas and how many it has, unless its team's quota forbids that.
+pub(super) fn set_size(
+    transaction: &mut Transaction,
+    job: &Job,
+    (cpu, replicas): (Millicores, u32),
+    reason: String,
+) -> Result<(), Conflict> {
+    transaction.push(Change::Job(JobChange::Size { job: job.id, cpu, replicas, reason }))
 }
 
 pub(super) fn is_quiet(survey: &Survey, roster: &Roster) -> bool {
@@ -190,11 +199,9 @@ fn follow_twin(survey: &Survey, transaction: &mut Transaction, job: &Job, duty: 
         }),
     );
     let (cpu, replicas) = (start.sizes[0], job.current.replicas);
-    if let Some(reason) = start.evidence
-        && survey.ledger.check_size(job, cpu, replicas).is_ok()
-    {
+    if let Some(reason) = start.evidence {
         let reason = format!("replicas reserve {cpu} until they are measured. {reason}");
-        step(transaction, Change::Job(JobChange::Size { job: job.id, cpu, replicas, reason }));
+        let _ = set_size(transaction, job, (cpu, replicas), reason);
     }
 }
 
@@ -205,18 +212,8 @@ fn follow_replicas(transaction: &mut Transaction, job: &Job) {
     let tasks = tasks.filter(|(task, _)| job.is_current(task) && !is_set_aside(task));
     let mut sizes: Vec<_> = tasks.map(|(task, _)| task.size.cpu).collect();
     sizes.sort_unstable();
-    if let Some(&cpu) = sizes.get(sizes.len() / 2).filter(|cpu| **cpu != job.current.cpu)
-        && transaction.ledger().check_size(resized, cpu, job.current.replicas).is_ok()
-    {
+    if let Some(&cpu) = sizes.get(sizes.len() / 2).filter(|cpu| **cpu != job.current.cpu) {
         let reason = format!("new replicas reserve {cpu}, the median of the measured ones");
-        step(
-            transaction,
-            Change::Job(JobChange::Size {
-                job: job.id,
-                cpu,
-                replicas: job.current.replicas,
-                reason,
-            }),
-        );
+        let _ = set_size(transaction, job, (cpu, job.current.replicas), reason);
     }
 }

@@ -631,6 +631,7 @@ fn test_result(task: TaskId, program: Program) -> Option<Notice> {
         origin: Origin::LoadTest,
         at: 0,
         total: 0.0,
+        pressure: 0.0,
     };
     let points = [(0.2, 0.1), (0.9, 0.7), (1.06, 2.0)].map(point);
     let points = points.into_iter().filter(|point| point.held || !program.cramped).collect();

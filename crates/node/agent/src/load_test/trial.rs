@@ -85,7 +85,12 @@ impl Trial {
         }
         let (points, end) = search.finish();
         Some((
-            Profile { points, idle: None, workers: workers.workers(), random_arrivals: true },
+            Profile {
+                points,
+                workers: workers.workers(),
+                random_arrivals: true,
+                ..Profile::default()
+            },
             end,
         ))
     }
@@ -174,6 +179,7 @@ impl Trial {
             origin: Origin::LoadTest,
             at: 0,
             total: 0.0,
+            pressure: 0.0,
         }
     }
 }

@@ -50,6 +50,8 @@ fn view<'a>(survey: &Survey<'a>, job: &'a Job, asked: Option<u64>) -> Capacity {
         target_ms: target.map(|target| target.as_secs_f64() * 1e3),
         points: Vec::new(),
         curve: Vec::new(),
+        slowdown: None,
+        widening: None,
     };
     let Some(((capacity, promise), target)) = survey.capacity(job).zip(promise).zip(target) else {
         return view;
@@ -63,6 +65,8 @@ fn view<'a>(survey: &Survey<'a>, job: &'a Job, asked: Option<u64>) -> Capacity {
         RateRange { low: known(capacity.low).map(f64::floor), high: whole(capacity.each.high) };
     view.proven_rate = capacity.proven.and_then(known).map(f64::floor);
     view.limit = capacity.limit.map(|limit| limit.to_string());
+    (view.slowdown, view.widening) =
+        (capacity.slowdown.map(|it| known(it).unwrap_or(0.0)), capacity.widening.clone());
     view.serving = capacity.serving;
     view.needed = Some(ReplicasNeeded { rate, least, enough });
     view.points.extend(capacity.points.iter().map(|point| CapacityPoint {
