@@ -191,6 +191,12 @@ impl<'a> Kin<'a> {
         Self { agreement: agreement(forecasts.iter().map(|it| &it.1)), relatives, forecasts }
     }
 
+    /// Whether a command that differs only in its numbers was measured, or the job's `own`.
+    fn knows_the_program(&self, own: &Footprint) -> bool {
+        own.watched > 0.0
+            || self.relatives.iter().any(|it| it.scale.is_some() && it.footprint.watched > 0.0)
+    }
+
     /// `own` harm through `resource`, with `share` of what each relative has shown.
     fn harm(&self, resource: Resource, own: Tally, share: f32) -> Tally {
         self.relatives.iter().fold(own, |sum, Weighed { footprint, part, .. }| {
@@ -219,6 +225,13 @@ impl<'a> Kin<'a> {
     }
 }
 
+/// Whether nothing says yet what the job's program does with the disk.
+pub(super) fn is_unmeasured(ledger: &Ledger, job: &Job) -> bool {
+    let words = Words::of(job);
+    let own = ledger.programs().get(&words).copied().unwrap_or_default();
+    !Kin::of(ledger, &words).knows_the_program(&own)
+}
+
 /// The job's own footprint. A new one inherits its part of its relatives' harm: runs that are kept from
 /// their victims show none, and would otherwise push out the runs that did.
 pub(super) fn footprint(ledger: &Ledger, job: &Job) -> Footprint {
@@ -243,6 +256,8 @@ fn foresee(ledger: &Ledger, job: &Job) -> Forecast {
     let by_kin = mean(&[&kin.forecasts[..], &[(1.0, declared(job))]].concat());
     let own_use = measured(&own);
     let counted = mean(&[(kin_seconds, by_kin), (own.watched, own_use)]);
+    // Other programs that are started in the same way may write far less than this one.
+    let least_on_device = if kin.knows_the_program(&own) { 0.0 } else { UNKNOWN_ON_DEVICE };
     let presses = PerResource::new(|resource| {
         let (harm, counted) =
             (kin.harm(resource, own.harm[resource], trust), counted.presses[resource]);
@@ -250,7 +265,7 @@ fn foresee(ledger: &Ledger, job: &Job) -> Forecast {
             Resource::Cpu => counted,
             Resource::Cache => chance(harm, counted),
             // Few bytes can hurt too, if each write is synced.
-            _ => chance(harm, 0.0).max(counted).max(own_use.presses[resource]),
+            _ => chance(harm, 0.0).max(counted).max(own_use.presses[resource]).max(least_on_device),
         }
     });
     // Only numbers may differ, and one of them may say how much to do.

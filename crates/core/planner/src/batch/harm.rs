@@ -1,5 +1,7 @@
 //! How exposed a host's services are, and the chance that a job hurts one of them.
 
+use std::collections::BTreeSet;
+
 use tailbound_ledger::{Forecast, Host, Job, PerResource, RESOURCES, Tally};
 use tailbound_model::Resource;
 use tailbound_wire::{BatchUse, Ground, Resident, Restraint, Tail};
@@ -16,7 +18,7 @@ const SYNCS: f32 = 0.95;
 const STEADY_DISK: u64 = 50_000;
 /// A job that streams through memory about doubles a handler's time. So the cache starts to matter
 /// with the tail at the first share of its target, and matters as often as not at the second.
-const TAIL_SHARES: (f32, f32) = (0.25, 0.75);
+pub(super) const TAIL_SHARES: (f32, f32) = (0.25, 0.75);
 /// A target of this many seconds or less leaves as little to spare.
 const TIGHT_TARGET: f32 = 0.005;
 
@@ -104,7 +106,26 @@ impl Survey<'_> {
         most
     }
 
-    /// The same for one service, going by one of its replicas if it has any.
+    /// Whether a job that presses on the disk is likely to hurt no service of this host.
+    pub(crate) fn bears_writers(&self, host: &Host) -> bool {
+        self.exposure_of(host)[Resource::Disk] < LIKELY
+    }
+
+    /// Whether more replicas of the service should share hosts, rather than take the last that bear writers.
+    /// That is only for replicas that the scheduler has added, once the others are on enough hosts to lose one.
+    pub(crate) fn should_gather(&self, service: &Job) -> bool {
+        let declared = service.spec().shape.count();
+        let hosts = || {
+            let tasks = self.ledger.tasks_of(service).filter(|(task, _)| service.is_current(task));
+            BTreeSet::from_iter(tasks.filter(|it| it.1.is_open()).map(|it| it.1.id)).len()
+        };
+        service.current.replicas > declared
+            && !service.has_volumes()
+            && self.exposure_of_service(service)[Resource::Disk] >= LIKELY
+            && hosts() >= declared.max(2) as usize
+    }
+
+    /// The same as [`Self::exposure_of`] for one service, going by one of its replicas if it has any.
     pub(crate) fn exposure_of_service(&self, service: &Job) -> PerResource<f32> {
         let replica = self.ledger.tasks_of(service).next();
         let measured = replica.and_then(|(task, host)| self.view(host)?.resident(task.id));

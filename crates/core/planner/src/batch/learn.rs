@@ -13,7 +13,7 @@ use tailbound_wire::{BatchUse, Digest, Tail, Throttle};
 
 use super::{
     forecast::{expected, footprint, pressing},
-    harm::{exposure, proof, restraint},
+    harm::{TAIL_SHARES, exposure, proof, restraint},
     room::{FREE, PerTask, SATURATED},
 };
 use crate::Survey;
@@ -111,11 +111,13 @@ impl Learner {
         let services = digest.residents.iter().filter_map(|resident| {
             let holds = matches!(resident.tail, Tail::Measured { recent, .. } if recent <= 1.0);
             let service = survey.ledger.job(resident.job).filter(|_| holds && !resident.warming)?;
-            Some((service.id, exposure(service, Some(resident))))
+            let has_slack =
+                matches!(resident.tail, Tail::Measured { recent, .. } if recent <= TAIL_SHARES.1);
+            Some((service.id, exposure(service, Some(resident)), has_slack))
         });
         let services: Vec<_> = services.collect();
         let exposed = PerResource::new(|resource| {
-            services.iter().map(|(_, exposure)| exposure[resource]).fold(0.0, f32::max)
+            services.iter().map(|(_, exposure, _)| exposure[resource]).fold(0.0, f32::max)
         });
         let mut pressed = PerResource::<f32>::default();
         for used in &digest.batch {
@@ -142,7 +144,8 @@ impl Learner {
                 }
             }
         }
-        for (id, _) in &services {
+        // One that is near its target may be so because of them, and does not show that it bears more.
+        for (id, ..) in services.iter().filter(|(.., has_slack)| *has_slack) {
             if self.services.len() < MAX_WATCHED || self.services.contains_key(id) {
                 let tally = self.services.entry(*id).or_default();
                 RESOURCES

@@ -6,7 +6,7 @@ use tailbound_ledger::{Host, HostId, Job, RESOURCES, Task};
 
 use super::{
     dispatch::{AS_SAFE, SAMPLE, least_welcome},
-    forecast::expected,
+    forecast::{expected, is_unmeasured},
     harm::proof,
     line::Line,
     reserve::reserve,
@@ -17,6 +17,8 @@ use crate::{Survey, placement::eligible_hosts};
 
 /// A job that has been given nothing for this long may share, unless room is about to come.
 const SHARE_AFTER: Duration = Duration::from_secs(2);
+/// By then, other jobs of an unmeasured program that found room at once have shown what it does.
+const MEASURE_AFTER: Duration = Duration::from_secs(4);
 /// Room is about to come if some task should end within this many seconds.
 const SOON: f32 = 8.0;
 /// Among this many young tasks of unknown length, one should. A few may well be endless.
@@ -70,7 +72,7 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
     let hosts =
         eligible_hosts(survey.ledger, &job.next_release().spec.require, round.rng).take(LOOKS.0);
     let hosts: Vec<_> = hosts.filter(|host| round.suits(host, job)).take(SAMPLE).collect();
-    let least = least_welcome(round, job, &need, waited);
+    let (hosts_suited, least) = (hosts.len(), least_welcome(round, job, &need, waited));
     let hosts = hosts.iter().filter(|host| round.room(host.id).welcome(&need) >= least);
     let safe: Vec<_> = hosts.map(|host| host.id).collect();
     let tasks = safe.iter().flat_map(|id| best_effort(&survey, survey.ledger.host(*id)));
@@ -99,6 +101,17 @@ pub(super) fn overfill<'a>(round: &mut Round<'a>, line: &mut Line, job: &'a Job,
     let mut placed = share(round, (job, need), (&hosts[0], &hosts[1]), count.min(most), is_stuck);
     // A task too small to be worth a search of its own goes into the crumbs of hosts that count as full.
     placed += round.place(job, &need, (&safest, count - placed), |room: &Room| room.takes(&need));
+    // One task shows within seconds whether a program writes, so it does not wait to meet a service that syncs.
+    let is_choosy = hosts_suited > safest.len();
+    if placed == 0
+        && is_choosy
+        && waited >= MEASURE_AFTER
+        && job.live.is_empty()
+        && round.given(job) == 0
+        && is_unmeasured(survey.ledger, job)
+    {
+        placed = round.place(job, &need, (&hosts[1], 1), |room| room.shares(&need, STARVED));
+    }
     if placed > 0 {
         line.serve(job, placed, survey.now);
     } else {

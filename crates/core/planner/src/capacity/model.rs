@@ -137,7 +137,8 @@ impl<'a> Model<'a> {
                 let least = at(cost.min(REQUEST_CORES * below.mean));
                 let is_likely = self.profile.idle.is_none() && stretch > SHORT_REACH;
                 let high = if is_likely { least } else { at(cost) };
-                let saving = below.cores.powf(-SAVING_POWER).max(LEAST_SAVING).min(stretch.sqrt());
+                let busy = below.cores / self.slowed(below.pressure);
+                let saving = busy.powf(-SAVING_POWER).max(LEAST_SAVING).min(stretch.sqrt());
                 (least / saving, high, self.dearness(below))
             }
             (None, None) => return None,

@@ -55,6 +55,8 @@ struct Candidate<'a> {
     is_ample: bool,
     /// Whether a best-effort task would lose a port to it.
     takes_port: bool,
+    /// Whether it is one of the last hosts on which batch work can write without hurting a service.
+    is_for_writers: bool,
     /// The job's replicas here, old and new.
     replicas: u32,
     /// The new ones, and the memory of each.
@@ -63,16 +65,17 @@ struct Candidate<'a> {
 }
 
 /// The least is the best. The last part is the candidate's position.
-type Rank = (bool, u32, bool, bool, bool, u32, usize);
+type Rank = (bool, bool, u32, bool, bool, bool, u32, usize);
 
 impl Candidate<'_> {
-    /// One that is not sick first, then one emptier of this job, then one that is not on probation, then one
-    /// where no best-effort task has to make way, then one with ample room, then less pressed.
+    /// One that is not sick first, then one that is not kept for writers, then one emptier of this job, then one not
+    /// on probation, then one where no best-effort task has to make way, then one with ample room, then less pressed.
     fn rank(&self, position: usize) -> Reverse<Rank> {
         let displaces = self.size.0 * u64::from(self.added + 1) > self.host.spare_memory().0;
         let pressure = (self.fit.pressure * 1e6) as u32;
         Reverse((
             self.host.sickness().is_some(),
+            self.is_for_writers,
             self.replicas,
             self.host.is_on_probation(),
             displaces || self.takes_port,
@@ -108,6 +111,14 @@ fn spoiling(survey: &Survey, host: &Host, exposed: &PerResource<f32>) -> f32 {
     let already = survey.exposure_of(host);
     let added = RESOURCES.into_iter().map(|it| (exposed[it] - already[it]).max(0.0));
     SPOILING * added.sum::<f32>()
+}
+
+/// Marks one candidate in [`KEPT_DIVISOR`], among those on which no service waits for the disk.
+fn keep_for_writers(survey: &Survey, candidates: &mut [Candidate]) {
+    let kept = candidates.len().div_ceil(KEPT_DIVISOR as usize);
+    let mut open = Vec::from_iter(candidates.iter_mut().filter(|it| survey.bears_writers(it.host)));
+    open.sort_by_key(|it| it.rank(0));
+    open.into_iter().take(kept).for_each(|it| it.is_for_writers = true);
 }
 
 /// The candidates that share one value of the job's `spread` label.
@@ -168,11 +179,11 @@ pub(crate) fn choose_hosts(
                     fit,
                     is_ample,
                     takes_port,
+                    is_for_writers: false,
                     replicas,
                     added: 0,
                     size: job.size().memory,
                 };
-                zones.entry(zone_of(host)).or_default().best.push(candidate.rank(candidates.len()));
                 candidates.push(candidate);
                 wanted -= usize::from(replicas == 0 && wanted > 0);
                 roomy += u32::from(replicas == 0 && job.size().memory <= host.spare_memory());
@@ -181,6 +192,12 @@ pub(crate) fn choose_hosts(
                 }
             }
         }
+    }
+    if survey.should_gather(staffed) {
+        keep_for_writers(survey, &mut candidates);
+    }
+    for (position, candidate) in candidates.iter().enumerate() {
+        zones.entry(zone_of(candidate.host)).or_default().best.push(candidate.rank(position));
     }
 
     let mut chosen = Vec::new();

@@ -64,10 +64,15 @@ impl Planner {
         let moved =
             moves.map(|it| it.task.assigned).max().filter(|at| survey.since(*at) < MOVE_MEMORY);
         let sample = eligible_hosts(survey.ledger, &job.spec().require, &mut self.rng).take(SAMPLE);
-        let mut emptier =
-            Vec::from_iter(sample.filter(|host| {
-                mates_on(host) < (zone_mates, host_mates) && Some(host.opened) > moved
-            }));
+        // Another zone is worth more than a host for writers.
+        let is_gathered = survey.should_gather(job);
+        let is_for_writers =
+            |host| is_gathered && mates_on(host).0 >= zone_mates && survey.bears_writers(host);
+        let mut emptier = Vec::from_iter(sample.filter(|host| {
+            mates_on(host) < (zone_mates, host_mates)
+                && Some(host.opened) > moved
+                && !is_for_writers(host)
+        }));
         emptier.sort_by_key(|host| (mates_on(host), host.opened));
         for host in emptier {
             let reason = format!(

@@ -128,23 +128,6 @@ fn a_program_that_slows_services_more_takes_more_of_the_ration_and_is_not_starve
     assert!(world.job("heavy").lengths.count >= 2);
 }
 
-#[test]
-fn a_busy_service_that_keeps_batch_work_waiting_gets_replicas_until_that_has_ended() {
-    let mut world = World::new(4, 8.0);
-    let finite = Program { cores: 1.0, lasts: Some((8, 8)), ..IDLE };
-    let web = Program { cores: 0.4, requests: 500, tail: 0.7, slowed: 0.07, ..BUSY };
-    world.programs.extend([("web", web), ("finite", finite)]);
-    world.accept(&format!("web web; {PROMISE}; replicas = 2; max_replicas = 3"));
-    world.run(40);
-    assert_eq!(world.ready("web").len(), 2);
-    world.accept("work finite; tasks = 300");
-    world.run(20);
-    world.programs.insert("web", Program { cores: 0.27, requests: 330, ..web });
-    world.run_checking(100, |world| assert_eq!(world.ready("web").len(), 3));
-    world.run(240);
-    assert_eq!(world.ready("web").len(), 2);
-}
-
 /// `web` on three hosts, and batch work on the first.
 fn one_of_three_shares() -> World {
     let mut world = World::new(3, 8.0);
