@@ -80,7 +80,7 @@ Steps in proportion never climb a flat tail. A fitted slope gained nothing: the 
 gives up the 80% and keeps the offer true. It costs time: a test takes about 70 s, where it took 40. And for a program whose tail is always long it is under 80% in half of the modelled trials, against a third before.
 
 With the final constants, before the freeze, 1 of 10 real offers missed (the JVM's, at 26 ms) and 3 were under 80%. On f18a4a8 none of 17 missed, four were under 80%, and one JVM was refused:
-[the figures](../docs/capacity.md#offered-rates). **The must is still missed, now on its harmless side.** In the 34 trials above, a rate 6% over the offer missed in 7.
+[the figures](capacity-measured.md#offered-rates). **The must is still missed, now on its harmless side.** In the 34 trials above, a rate 6% over the offer missed in 7.
 
 Beside a service that reserved 0.9 of two cores, a test ended at 0.54 cores, and the neighbour's client saw a p99 of 2 to 10 ms in each second of it, against 2 to 14 before
 (one run, on the busy machine).
@@ -94,7 +94,7 @@ Beside a service that reserved 0.9 of two cores, a test ended at 0.54 cores, and
 | 0.5 ms, 800 | All different | 0.56-0.57 | 7 | 7 | 7 | The eighth's test, which found no room |
 | 2 ms, 220 | All the same | 0.58-0.60 | 6 | 6 | 6 | A refusal, from the first's test |
 
-Those were lucky. On f18a4a8 [three of seven runs broke](../docs/capacity.md#packing), one with p99s of 60 to 780 ms, though as many plain processes held minutes later. By their tests the services used 86% of the host.
+Those were lucky. On f18a4a8 [three of seven runs broke](capacity-measured.md#packing), one with p99s of 60 to 780 ms, though as many plain processes held minutes later. By their tests the services used 86% of the host.
 A test measures for 5 s beside idle CPUs, and we take it that requests cost more on a full host, or in a slow spell; we did not measure which. Services with a load test now keep 16% of their use idle, where others keep 8% (e4534c5).
 Five runs then all held, with 78 to 100% of the best packing. For every measured service the same change failed three older tests of the planner, and was not kept.
 

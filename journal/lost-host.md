@@ -33,4 +33,4 @@ Sizing each replica for its own queue was not built. It would reserve that idle 
 
 ## On the frozen build
 
-On f18a4a8 all [seven runs](../docs/capacity.md#a-lost-host) met their p99. One of Go's three had 4 bad seconds of 40, where the trial allows 2.
+On f18a4a8 all [seven runs](capacity-measured.md#a-lost-host) met their p99. One of Go's three had 4 bad seconds of 40, where the trial allows 2.
