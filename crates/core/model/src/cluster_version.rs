@@ -40,6 +40,7 @@ pub const ADDED: &[Added] = &[
     (3, "Point", "pressure"),
     (3, "Profile", "slowdown"),
     (3, "Job", "shared_limit"),
+    (3, "JobSpec", "never_sheds"),
     (3, "Check", "external"),
     (3, "Users", "counted"),
     (3, "Record", "user"),
