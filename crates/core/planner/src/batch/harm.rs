@@ -1,6 +1,6 @@
 //! How exposed a host's services are, and the chance that a job hurts one of them.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use tailbound_ledger::{Forecast, Host, Job, PerResource, RESOURCES, Tally};
 use tailbound_model::Resource;
@@ -21,6 +21,9 @@ const STEADY_DISK: u64 = 50_000;
 pub(super) const TAIL_SHARES: (f32, f32) = (0.25, 0.75);
 /// A target of this many seconds or less leaves as little to spare.
 const TIGHT_TARGET: f32 = 0.005;
+
+/// A replica may take this long to show that it waits for the disk. Until then it is like its job's oldest.
+const UNTOLD: Duration = Duration::from_secs(30);
 
 /// A host's blame counts from this confidence.
 pub(super) const LIKELY: f32 = 0.5;
@@ -100,7 +103,11 @@ impl Survey<'_> {
         }
         for task in host.tasks.values().filter(|task| task.class.is_committed()) {
             let Some(service) = self.ledger.job(task.job) else { continue };
-            let own = exposure(service, residents.iter().find(|it| it.task == task.id));
+            let mut own = exposure(service, residents.iter().find(|it| it.task == task.id));
+            if !task.was_ready() || self.since(task.since) < UNTOLD {
+                let eldest = self.exposure_of_service(service)[Resource::Disk];
+                own[Resource::Disk] = own[Resource::Disk].max(eldest);
+            }
             RESOURCES.into_iter().for_each(|it| most[it] = most[it].max(own[it]));
         }
         most
@@ -111,7 +118,7 @@ impl Survey<'_> {
         self.exposure_of(host)[Resource::Disk] < LIKELY
     }
 
-    /// Whether more replicas of the service should share hosts, rather than take the last that bear writers.
+    /// Whether more replicas of the service should share hosts, rather than take those that bear writers.
     /// That is only for replicas that the scheduler has added, once the others are on enough hosts to lose one.
     pub(crate) fn should_gather(&self, service: &Job) -> bool {
         let declared = service.spec().shape.count();

@@ -16,14 +16,16 @@ use crate::{
 
 /// A replica's traffic tells its cost once it has been at one level for this many windows.
 const LEAST_WINDOWS: u32 = 3;
-/// Windows scatter about the tail, so one above this share of its target has bad windows.
-const ROOMY_TAIL: f32 = 0.7;
+/// Windows scatter about the tail, and callers see more than hosts do, so one above this share of its target has bad windows.
+const ROOMY_TAIL: f32 = 0.5;
 /// Workers that are busy for no more than this share of the time hardly queue, and more replicas gain nothing.
 const RELAXED: f32 = 0.15;
-/// Replicas are added only once both limits are passed by this factor, so that noise adds none.
+/// Replicas come once both limits are passed by this factor, and go once one is undercut by it.
 const TOLERANCE: f32 = 1.2;
+/// A service is sized for its promised rate, unless that is over this many times its traffic.
+const HIGHEST_PEAK: f32 = 2.0;
 
-/// A service at its present traffic, if batch work took all the idle CPU of its hosts.
+/// A service at the peak of its traffic, if batch work took all the idle CPU of its hosts.
 #[derive(Clone, Copy)]
 pub(crate) struct OnFullHosts<'a> {
     model: Model<'a>,
@@ -48,9 +50,11 @@ impl OnFullHosts<'_> {
 
     /// The replicas that it should have, if it has so many `now`.
     pub(crate) fn replicas(self, now: u32) -> u32 {
-        let relaxed = (self.rate / (RELAXED * self.queue.limit())).ceil() as u32;
-        let most = if self.is_enough(now, TOLERANCE) { relaxed.min(now) } else { relaxed };
-        (1..most).find(|count| self.is_enough(*count, 1.0)).unwrap_or(most)
+        let fewest = |tolerance| {
+            let relaxed = (self.rate / (tolerance * RELAXED * self.queue.limit())).ceil() as u32;
+            (1..relaxed).find(|count| self.is_enough(*count, tolerance)).unwrap_or(relaxed)
+        };
+        if self.is_enough(now, TOLERANCE) { fewest(TOLERANCE.recip()).min(now) } else { fewest(1.0) }
     }
 
     /// What `wanted` replicas gain over those that it has `now`, as a clause.
@@ -91,9 +95,10 @@ impl<'a> Survey<'a> {
         let present = Queue { servers, service: cores / each, variety: EVEN_REQUESTS };
         let slowed = model.slowed(1.0) / model.slowed(mean(&|it, _| self.pressure(it)));
         let unqueued = (mean(&|_, it| it.recent.tail) - model.wait(present, each)).max(0.0);
+        let (traffic, promised) = (each * serving.len() as f32, job.spec().template.promise.as_ref()?.rate);
         Some(OnFullHosts {
             model,
-            rate: each * serving.len() as f32,
+            rate: (promised as f32).min(HIGHEST_PEAK * traffic).max(traffic),
             queue: Queue { service: slowed * present.service, ..present },
             // Its neighbours, for whose CPU it waits, slow down too. Real tails rose by about the square.
             unqueued: slowed * slowed * unqueued,

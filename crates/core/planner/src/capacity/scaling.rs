@@ -60,7 +60,10 @@ impl<'a> Survey<'a> {
         runs.sort_unstable();
         let newest = serving.iter().map(|it| self.since(it.task.since)).min()?;
         let shared_for = newest.saturating_sub(SHIFTED_AFTER).as_secs() as usize;
-        let windows = runs[(runs.len() - 1) / 2].min(shared_for).min(KEPT_WINDOWS);
+        // Proxies refuse what would have been late, and the rest is then in time.
+        let refused = self.refused_rate(job);
+        let late_for = runs[(runs.len() - 1) / 2].max(if refused > 0.0 { SURGE_WINDOWS } else { 0 });
+        let windows = late_for.min(shared_for).min(KEPT_WINDOWS);
         if windows < SURGE_WINDOWS {
             return None;
         }
@@ -76,15 +79,15 @@ impl<'a> Survey<'a> {
         };
         // Spans count only what was served, and routers all that was asked.
         let called = self.callers_of_job(job).map_or(0.0, |callers| callers.rate as f32);
-        let (count, lasting) = (serving.len() as f32, total(windows).max(called));
-        let offered = lasting.max(total(1));
+        let (count, lasting) = (serving.len() as f32, total(windows).max(called) + refused);
+        let offered = lasting.max(total(1) + refused);
         let example = describe(serving.iter().max_by_key(|it| bad_windows(it))?);
         let proof = Model::of(release).and_then(|model| Some((model, model.proof(f32::INFINITY)?)));
         let Some((model, proof)) = proof else {
             let swamped = serving.iter().filter(|it| self.is_swamped(it)).count();
             let reason = format!("requests pile up, and no rate has ever held: {example}");
             let overload = Overload { offered, each: offered / count / 2.0, reason };
-            return (2 * swamped > serving.len()).then_some(overload);
+            return (refused > 0.0 || 2 * swamped > serving.len()).then_some(overload);
         };
         let held = proof.rate * count;
         if lasting <= NEW_RATE * held + (held / windows as f32).sqrt() {
@@ -97,6 +100,11 @@ impl<'a> Survey<'a> {
         );
         let each = safe.clamp(offered / count / LARGEST_STEP, RELIEF * offered / count);
         Some(Overload { offered, each, reason })
+    }
+
+    /// The requests a second that proxies refuse as a surge, and that no host sees.
+    fn refused_rate(&self, job: &Job) -> f32 {
+        self.callers_of_job(job).map_or(0.0, |callers| callers.refused_rate as f32)
     }
 
     /// Whether it has had its share of the traffic for long enough to show a surge.
@@ -119,7 +127,7 @@ impl<'a> Survey<'a> {
     }
 
     /// The fewest replicas that would do for the job's promise and its present traffic, and no fewer than its
-    /// file names. While any replica is unmeasured, or several are late, it needs all that it has.
+    /// file names. While any replica is unmeasured, several are late or requests are refused, it needs all that it has.
     pub(crate) fn replicas_enough(&self, job: &'a Job, serving: &[&Replica]) -> u32 {
         let (least, now) = (job.spec().shape.count(), job.current.replicas);
         if now <= least {
@@ -135,7 +143,7 @@ impl<'a> Survey<'a> {
         let (Some((promise, model)), Some(traffic)) = (known, rates.sum::<Option<f32>>()) else {
             return now;
         };
-        if serving.len() < now as usize || CALM_DIVISOR * late > serving.len() {
+        if serving.len() < now as usize || CALM_DIVISOR * late > serving.len() || self.refused_rate(job) > 0.0 {
             return now;
         }
         let hosts = BTreeSet::from_iter(serving.iter().map(|it| it.host.id)).len() as u32;

@@ -55,7 +55,7 @@ struct Candidate<'a> {
     is_ample: bool,
     /// Whether a best-effort task would lose a port to it.
     takes_port: bool,
-    /// Whether it is one of the last hosts on which batch work can write without hurting a service.
+    /// Whether batch work can write here without hurting a service, and the job would rather leave it so.
     is_for_writers: bool,
     /// The job's replicas here, old and new.
     replicas: u32,
@@ -65,18 +65,18 @@ struct Candidate<'a> {
 }
 
 /// The least is the best. The last part is the candidate's position.
-type Rank = (bool, bool, u32, bool, bool, bool, u32, usize);
+type Rank = (bool, u32, bool, bool, bool, u32, usize);
 
 impl Candidate<'_> {
-    /// One that is not sick first, then one that is not kept for writers, then one emptier of this job, then one not
-    /// on probation, then one where no best-effort task has to make way, then one with ample room, then less pressed.
+    /// One that is not sick first, then one emptier of this job, then one that is not on probation, then one
+    /// where no best-effort task has to make way, then one with ample room, then less pressed.
     fn rank(&self, position: usize) -> Reverse<Rank> {
         let displaces = self.size.0 * u64::from(self.added + 1) > self.host.spare_memory().0;
         let pressure = (self.fit.pressure * 1e6) as u32;
         Reverse((
             self.host.sickness().is_some(),
-            self.is_for_writers,
-            self.replicas,
+            // A host for writers comes after a second replica on another, and before a third.
+            if self.is_for_writers && self.replicas == 0 { 3 } else { 2 * self.replicas },
             self.host.is_on_probation(),
             displaces || self.takes_port,
             !self.is_ample,
@@ -113,14 +113,6 @@ fn spoiling(survey: &Survey, host: &Host, exposed: &PerResource<f32>) -> f32 {
     SPOILING * added.sum::<f32>()
 }
 
-/// Marks one candidate in [`KEPT_DIVISOR`], among those on which no service waits for the disk.
-fn keep_for_writers(survey: &Survey, candidates: &mut [Candidate]) {
-    let kept = candidates.len().div_ceil(KEPT_DIVISOR as usize);
-    let mut open = Vec::from_iter(candidates.iter_mut().filter(|it| survey.bears_writers(it.host)));
-    open.sort_by_key(|it| it.rank(0));
-    open.into_iter().take(kept).for_each(|it| it.is_for_writers = true);
-}
-
 /// The candidates that share one value of the job's `spread` label.
 #[derive(Default)]
 struct Zone {
@@ -155,7 +147,7 @@ pub(crate) fn choose_hosts(
     let least = if job.spec().spread.is_some() { SPREAD_SAMPLE } else { SAMPLE };
     let mut wanted = least.max(2 * count as usize);
     let (exposed, mut roomy) = (survey.exposure_of_service(staffed), 0);
-    let (mut stale, mut fresh) = (0, 0);
+    let (mut stale, mut fresh, gathers) = (0, 0, survey.should_gather(staffed));
     for host in eligible_hosts(survey.ledger, &job.spec().require, rng) {
         let fit = fit_replicas(survey, host, search);
         if matches!(fit, Err(Miss::Stale(_))) {
@@ -179,11 +171,12 @@ pub(crate) fn choose_hosts(
                     fit,
                     is_ample,
                     takes_port,
-                    is_for_writers: false,
+                    is_for_writers: gathers && survey.bears_writers(host),
                     replicas,
                     added: 0,
                     size: job.size().memory,
                 };
+                zones.entry(zone_of(host)).or_default().best.push(candidate.rank(candidates.len()));
                 candidates.push(candidate);
                 wanted -= usize::from(replicas == 0 && wanted > 0);
                 roomy += u32::from(replicas == 0 && job.size().memory <= host.spare_memory());
@@ -192,12 +185,6 @@ pub(crate) fn choose_hosts(
                 }
             }
         }
-    }
-    if survey.should_gather(staffed) {
-        keep_for_writers(survey, &mut candidates);
-    }
-    for (position, candidate) in candidates.iter().enumerate() {
-        zones.entry(zone_of(candidate.host)).or_default().best.push(candidate.rank(position));
     }
 
     let mut chosen = Vec::new();

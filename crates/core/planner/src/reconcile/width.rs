@@ -52,7 +52,7 @@ pub(super) fn width(survey: &Survey, roster: &Roster) -> Width {
                 return Width::Cramped(wanted, full.gain(now, wanted));
             }
             Some((_, wanted)) => wanted.min(now),
-            None => 0,
+            None => now,
         },
     };
     Width::Enough(survey.replicas_enough(job, &serving).max(for_batch_work))

@@ -1,7 +1,7 @@
 //! Replicas that come with a surge and go after it.
 
 use tailbound_ledger::{EventKind, Obstacle, Rollout};
-use tailbound_wire::ErrorBudget;
+use tailbound_wire::{CallCounts, CallReport, Caller, CallerId, ErrorBudget, Reach};
 
 use crate::world::{BREACHED, HEALTHY, Program, World};
 
@@ -64,6 +64,21 @@ fn a_surge_gets_its_replicas_at_once_keeps_them_while_it_lasts_and_then_loses_th
         assert_eq!(serve(&mut world, &["web"], (180, 25), 100), 0);
         assert_eq!(world.tasks("web").len(), 10, "{:?}", steps(&world));
     }
+}
+
+#[test]
+fn requests_that_proxies_refuse_are_demand_though_no_replica_is_late() {
+    let mut world = holding(&["web"], 6.0);
+    for second in 0..100 {
+        let served = 600.min(24 * world.ready("web").len() as u64);
+        let counts = CallCounts { requests: served, refused: 600 - served, ..Default::default() };
+        let caller = Caller { id: CallerId(0), reach: Reach::Reached, counts };
+        let services = [(world.job("web").id, caller.into())].into();
+        world.fleet.observe_calls(&CallReport { services, ..CallReport::default() }, world.now);
+        assert_eq!(serve(&mut world, &["web"], (served as u32, 25), 1), 0);
+        assert!(served == 600 || second < 4, "{served} are served after {second} s");
+    }
+    assert_eq!(steps(&world).len(), 1, "{:?}", steps(&world));
 }
 
 #[test]

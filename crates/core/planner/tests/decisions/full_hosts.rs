@@ -50,7 +50,7 @@ fn it_adds_only_replicas_that_gain_something() {
     for (web, replicas) in [
         (WEB, 7),
         // Its target leaves room for the slowdown.
-        (Program { tail: 0.2, ..WEB }, 2),
+        (Program { tail: 0.1, cores: 0.5, ..WEB }, 2),
         // Its requests do not queue.
         (Program { cores: 0.1, ..WEB }, 2),
     ] {
@@ -105,7 +105,7 @@ fn a_profile_records_the_slowdown_and_takes_no_breach_beside_batch_work_for_the_
 
 #[test]
 fn a_service_that_syncs_leaves_hosts_for_writers_when_it_widens() {
-    for (syncs, hosts) in [(true, 6), (false, 7)] {
+    for (syncs, hosts) in [(true, 4), (false, 7)] {
         let web = Program { syncs, ..WEB };
         let mut world = start(8, web, "replicas = 3; max_replicas = 7");
         world.accept("work finite; tasks = 2000");
@@ -113,6 +113,22 @@ fn a_service_that_syncs_leaves_hosts_for_writers_when_it_widens() {
         let ready = world.ready("web");
         assert_eq!((ready.len(), BTreeSet::from_iter(&ready).len()), (7, hosts), "{ready:?}");
     }
+}
+
+#[test]
+fn no_writer_joins_a_new_replica_that_has_yet_to_show_that_it_syncs() {
+    let mut world = start(3, Program { syncs: true, ..WEB }, "replicas = 1; max_replicas = 2");
+    let first = world.ready("web").remove(0);
+    for host in ["h1", "h2", "h3"].into_iter().filter(|it| *it != first) {
+        world.on_host.insert(host.into(), Program { cores: 0.1, ..IDLE });
+    }
+    world.accept(&format!("work finite; tasks = 1; require.host = '{first}'"));
+    world.run(2);
+    world.accept("new x; tasks = 4");
+    world.run(2);
+    assert_eq!(world.ready("web").len(), 2);
+    assert!(!world.ready("new").is_empty());
+    assert!(world.ready("new").iter().all(|it| !world.ready("web").contains(it)));
 }
 
 /// A service that syncs on h1, which has idle CPU, and a backlog that fills h2.
