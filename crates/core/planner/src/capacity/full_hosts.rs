@@ -50,11 +50,15 @@ impl OnFullHosts<'_> {
 
     /// The replicas that it should have, if it has so many `now`.
     pub(crate) fn replicas(self, now: u32) -> u32 {
-        let fewest = |tolerance| {
+        let fewest = |tolerance: f32| {
             let relaxed = (self.rate / (tolerance * RELAXED * self.queue.limit())).ceil() as u32;
             (1..relaxed).find(|count| self.is_enough(*count, tolerance)).unwrap_or(relaxed)
         };
-        if self.is_enough(now, TOLERANCE) { fewest(TOLERANCE.recip()).min(now) } else { fewest(1.0) }
+        if self.is_enough(now, TOLERANCE) {
+            fewest(TOLERANCE.recip()).min(now)
+        } else {
+            fewest(1.0)
+        }
     }
 
     /// What `wanted` replicas gain over those that it has `now`, as a clause.
@@ -95,7 +99,8 @@ impl<'a> Survey<'a> {
         let present = Queue { servers, service: cores / each, variety: EVEN_REQUESTS };
         let slowed = model.slowed(1.0) / model.slowed(mean(&|it, _| self.pressure(it)));
         let unqueued = (mean(&|_, it| it.recent.tail) - model.wait(present, each)).max(0.0);
-        let (traffic, promised) = (each * serving.len() as f32, job.spec().template.promise.as_ref()?.rate);
+        let (traffic, promised) =
+            (each * serving.len() as f32, job.spec().template.promise.as_ref()?.rate);
         Some(OnFullHosts {
             model,
             rate: (promised as f32).min(HIGHEST_PEAK * traffic).max(traffic),

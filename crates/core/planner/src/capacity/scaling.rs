@@ -62,7 +62,8 @@ impl<'a> Survey<'a> {
         let shared_for = newest.saturating_sub(SHIFTED_AFTER).as_secs() as usize;
         // Proxies refuse what would have been late, and the rest is then in time.
         let refused = self.refused_rate(job);
-        let late_for = runs[(runs.len() - 1) / 2].max(if refused > 0.0 { SURGE_WINDOWS } else { 0 });
+        let late_for =
+            runs[(runs.len() - 1) / 2].max(if refused > 0.0 { SURGE_WINDOWS } else { 0 });
         let windows = late_for.min(shared_for).min(KEPT_WINDOWS);
         if windows < SURGE_WINDOWS {
             return None;
@@ -143,7 +144,10 @@ impl<'a> Survey<'a> {
         let (Some((promise, model)), Some(traffic)) = (known, rates.sum::<Option<f32>>()) else {
             return now;
         };
-        if serving.len() < now as usize || CALM_DIVISOR * late > serving.len() || self.refused_rate(job) > 0.0 {
+        if serving.len() < now as usize
+            || CALM_DIVISOR * late > serving.len()
+            || self.refused_rate(job) > 0.0
+        {
             return now;
         }
         let hosts = BTreeSet::from_iter(serving.iter().map(|it| it.host.id)).len() as u32;

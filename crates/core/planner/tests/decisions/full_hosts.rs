@@ -48,7 +48,7 @@ fn a_busy_service_widens_as_soon_as_batch_work_comes_and_stays_wide_until_that_h
 #[test]
 fn it_adds_only_replicas_that_gain_something() {
     for (web, replicas) in [
-        (WEB, 7),
+        (WEB, 8),
         // Its target leaves room for the slowdown.
         (Program { tail: 0.1, cores: 0.5, ..WEB }, 2),
         // Its requests do not queue.
