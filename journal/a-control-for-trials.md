@@ -28,12 +28,14 @@ A control does not share a bad host or an uneven load, so those two excuses stay
 - A shared outage of ten minutes shielded a bad version for five more. Shared seconds are now halved at 30.
 - That halving first applied to mild trouble too, and two versions that both failed 10% could then never reach the requests for a proof.
 - A control that did worse than the suspect was stopped, and the old comparison then rolled back to it. Its figures now become the baseline.
+- A `scale` at first ended the control, and a model tester's good version was then rolled back in the middle of an outage. A control now lasts as long as the program.
 - A fresh control has no backlog and no dead connections. So a conviction takes ten bad seconds in place of five, and a backlog that the control missed does not count.
 - An earlier program that cannot run any more would shield the suspect. So the latest is tried first, and an earlier one only if that was never proved.
 
 ## Cost
 
-- A version that fails every request is rolled back some 12 s later than before, while the control already serves its share. One that is down waits up to 15 s more.
+- A version that fails every request is failed some 10 s later than before. On real processes, with two replicas, its last failed request still came after 19 s with and without a control, in one run each,
+  since the rollback's first replica was already serving. A 30 s outage rolled back a good version without a control, and not with one. A version that is down waits up to 15 s more.
 - An outage during a trial runs one more replica, of the old program, for as long as it lasts. A blip of five seconds does so for five minutes.
 - One log entry a second while a control runs.
 

@@ -311,7 +311,9 @@ impl Ledger {
         });
         // A lost replica that was scaled away must not count again if its place comes back.
         let places = self.jobs[&id].current.replicas;
-        let control = self.course(&self.jobs[&id]).control;
+        // A control stays for as long as the program that it is compared with.
+        let is_same = release.spec.template == self.jobs[&id].spec().template;
+        let control = self.course(&self.jobs[&id]).control.filter(|_| !is_same);
         self.stop_tasks(id, |task, host| {
             to_batch
                 || Some(task.id) == control && task.revision != release.revision
@@ -334,7 +336,8 @@ impl Ledger {
             self.end_course(id);
         } else {
             let course = self.course_mut(id);
-            (course.completed, course.control) = (None, None);
+            course.completed = None;
+            course.control.take_if(|_| !is_same);
             course.bar.take_if(|_| cause == Cause::Rollback);
             if cause == Cause::Rollback && release.spec.template != job.spec().template {
                 course.habits = Default::default();

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tailbound_ledger::{
-    Afterwards, Change, Job, JobChange, Proof, Release, Rollout, RolloutChange, Standing,
+    Afterwards, Change, Job, JobChange, Proof, Release, RolloutChange, Standing,
     Transaction, Watch,
 };
 use tailbound_wire::USEFUL_LIFE;
@@ -47,7 +47,7 @@ enum Finding {
 
 /// The earlier programs that can run beside the present one, latest first.
 fn candidates(job: &Job) -> impl Iterator<Item = &Release> {
-    let is_possible = job.rollout == Rollout::Complete
+    let is_possible = job.canary.is_none()
         && job.class().is_committed()
         && !job.spec().stops_first()
         && !job.current.watch().lacks_control;
@@ -141,7 +141,10 @@ impl Roster<'_> {
         if host.draining || host.standing != Standing::Present || host.sickness().is_some() {
             return Finding::Over("a control cannot stay on this host", watch);
         }
-        if job.rollout != Rollout::Complete {
+        if host.heir_of(task).is_some() {
+            return Finding::Over("a replica needs the control's room", watch);
+        }
+        if !self.can_go_back() {
             return Finding::NothingYet;
         }
         let was_launched = survey.ledger.track(task).first_ran.is_some() || task.restarts > 0;

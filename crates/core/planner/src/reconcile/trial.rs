@@ -11,8 +11,9 @@ use crate::{
     Survey,
     measured::Replica,
     trial::{
+        Contest,
         compare::{Case, crashes_more, requests_needed},
-        quantile_of,
+        describe, quantile_of,
     },
 };
 
@@ -172,7 +173,9 @@ impl<'a> Survey<'a> {
             (Roster::new(self, job), requests_needed(quantile_of(job)?));
         evidence.watch.proof.eq(&Proof::Unproved).then_some(())?;
         let seen = evidence.all();
+        let Contest { accused, control: its } = evidence.contest();
         let lack = match seen.requests < needed {
+            _ if its.requests > 0 => describe(&accused, &its, "the earlier program's replica"),
             true => format!(
                 "it has had {} of the {} requests that would prove it",
                 grouped(seen.requests),

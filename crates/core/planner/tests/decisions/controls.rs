@@ -191,6 +191,32 @@ fn with_no_room_for_a_control_a_bad_version_is_still_undone() {
 }
 
 #[test]
+fn a_scale_a_restart_or_a_new_count_in_an_outage_fails_only_a_bad_version() {
+    let job = || "web".parse().unwrap();
+    let requests = [
+        Request::Scale { job: job(), replicas: 4 },
+        Request::Scale { job: job(), replicas: 1 },
+        Request::Restart { job: job() },
+        crate::world::submit("web v2; promise; replicas = 4"),
+    ];
+    let cases = [(FAILING, 0), (FAILING, 8), (FAILING, 40), (DOWN, 20), (DOWN, 40)];
+    for (request, (trouble, after)) in requests.iter().flat_map(|it| cases.map(|case| (it, case))) {
+        for (later, left) in [(HEALTHY, "v2"), (FAILING, "v1")] {
+            let mut world = after_a_lull("promise; replicas = 3", &["v2"]);
+            all_do(&mut world, trouble);
+            world.run(after);
+            world.request(request.clone());
+            let told = format!("{request:?} after {after} s, {}, {left}", trouble.starts);
+            world.run_checking(80, |world| assert_eq!(program(world), "v2", "{told}"));
+            world.programs.extend([("v1", HEALTHY), ("v2", later)]);
+            world.run(120);
+            let count = world.job("web").current.replicas as usize;
+            assert_eq!(programs(&world), vec![left; count], "{told}");
+        }
+    }
+}
+
+#[test]
 fn a_control_holds_up_no_drain_scale_or_deploy_and_is_explained() {
     let scale = Request::Scale { job: "web".parse().unwrap(), replicas: 2 };
     for request in [None, Some(scale), Some(crate::world::submit("web v3; promise"))] {
