@@ -45,6 +45,8 @@ is an hour fast, a correction of the server by 5 s would then hand time to the r
 
 ## What is left
 
+- An only server whose first relay comes after those 4 s serves with its own clock for a moment, and accepted an expired token in 28 runs of 30.
+  Counting the 4 s from that relay's arrival was tried, and is what those runs had. The likely cause is that the server's time changes only at its next beacon.
 - An only server that hears no relay, or shares its clock with them, has nothing to check against.
 - A host that has rebooted does not know which dates it closed before. A step back over its own reboot can still hide its own hole.
 - REC-1's remainder comes from minutes that replace each other. It goes with the [agreed history](agreed-history.md), whose files only add up.

@@ -6,15 +6,14 @@
 use std::time::Duration;
 
 use tailbound_ledger::{
-    Afterwards, Change, Job, JobChange, Proof, Release, RolloutChange, Standing,
-    Transaction, Watch,
+    Afterwards, Change, Job, JobChange, Proof, Release, RolloutChange, Standing, Transaction, Watch,
 };
 use tailbound_wire::USEFUL_LIFE;
 
 use super::{
     roster::Roster,
     step,
-    verdict::{SETTLE, is_heard, stays_down},
+    verdict::{SETTLE, is_heard},
 };
 use crate::{
     Planner, Survey,
@@ -128,8 +127,7 @@ impl Roster<'_> {
     }
 
     fn are_most_down(&self, survey: &Survey) -> bool {
-        let is_down =
-            |it: &&Replica| survey.ledger.cannot_stay_up(it.task) || stays_down(survey, it);
+        let is_down = |it: &&Replica| !it.is_ready() || survey.ledger.cannot_stay_up(it.task);
         2 * self.filled().filter(is_down).count() > self.holders.len()
     }
 

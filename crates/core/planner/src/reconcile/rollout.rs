@@ -53,6 +53,8 @@ impl Planner {
                 return step(transaction, Change::Rollout(change));
             }
             _ if roster.is_rolled_out(survey) => return step(transaction, settle(None)),
+            // A scale or a restart would fail for the same cause, which the control has yet to show.
+            _ if roster.control.is_some() => None,
             Rollout::Rolling | Rollout::RollingBack => {
                 let worse = survey.canary_verdict(job).filter(|it| it.state == CanaryState::Worse);
                 let failure = worse.map(|it| it.reason);

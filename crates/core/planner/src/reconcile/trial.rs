@@ -55,7 +55,8 @@ impl Roster<'_> {
 
     /// The evidence that it cannot stay up, whatever the cause.
     pub(super) fn crashes(&self, survey: &Survey) -> Option<String> {
-        let early = self.early_crashes(survey).filter(|_| self.is_new_template(survey));
+        let is_new = self.is_new_template(survey) || survey.ledger.is_prolonged(self.job);
+        let early = self.early_crashes(survey).filter(|_| is_new);
         early.or_else(|| self.late_crashes(survey))
     }
 

@@ -207,7 +207,9 @@ fn a_scale_a_restart_or_a_new_count_in_an_outage_fails_only_a_bad_version() {
             world.run(after);
             world.request(request.clone());
             let told = format!("{request:?} after {after} s, {}, {left}", trouble.starts);
-            world.run_checking(80, |world| assert_eq!(program(world), "v2", "{told}"));
+            world.run_checking(80, |world| {
+                assert_eq!(program(world), "v2", "{told}: {:?}", fate(world, 2))
+            });
             world.programs.extend([("v1", HEALTHY), ("v2", later)]);
             world.run(120);
             let count = world.job("web").current.replicas as usize;

@@ -55,13 +55,11 @@ impl Shared {
         (now, if self.is_only_server.load(Relaxed) { relays.check(now, own) } else { own })
     }
 
-    /// Whether this is the only server, and has started with a clock that is far from its last record.
-    /// It serves nothing until a relay has come, so that relay's clock has its time from then.
+    /// Whether this is the only server, and has just started with a clock that is far from its last record.
     pub(super) fn awaits_relays_clock(&self) -> bool {
-        let since = *self.first_relay.get().unwrap_or(&self.started);
         self.is_only_server.load(Relaxed)
             && self.resumed
-            && clock::now().since(since) < CLOCKS_AWAITED
+            && clock::now().since(self.started) < CLOCKS_AWAITED
             && self.relay_clocks.lock().is_in_doubt(read_clocks().1)
     }
 
