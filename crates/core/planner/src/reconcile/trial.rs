@@ -11,8 +11,9 @@ use crate::{
     Survey,
     measured::Replica,
     trial::{
+        Contest,
         compare::{Case, crashes_more, requests_needed},
-        quantile_of,
+        describe, quantile_of,
     },
 };
 
@@ -54,7 +55,8 @@ impl Roster<'_> {
 
     /// The evidence that it cannot stay up, whatever the cause.
     pub(super) fn crashes(&self, survey: &Survey) -> Option<String> {
-        let early = self.early_crashes(survey).filter(|_| self.is_new_template(survey));
+        let is_new = self.is_new_template(survey) || survey.ledger.is_prolonged(self.job);
+        let early = self.early_crashes(survey).filter(|_| is_new);
         early.or_else(|| self.late_crashes(survey))
     }
 
@@ -172,7 +174,9 @@ impl<'a> Survey<'a> {
             (Roster::new(self, job), requests_needed(quantile_of(job)?));
         evidence.watch.proof.eq(&Proof::Unproved).then_some(())?;
         let seen = evidence.all();
+        let Contest { accused, control: its } = evidence.contest();
         let lack = match seen.requests < needed {
+            _ if its.requests > 0 => describe(&accused, &its, "the earlier program's replica"),
             true => format!(
                 "it has had {} of the {} requests that would prove it",
                 grouped(seen.requests),
