@@ -62,13 +62,15 @@ pub fn to_json(spec: &JobSpec) -> Value {
         "warmup": time(template.warmup),
         "stop_timeout": time(template.stop_timeout),
     });
+    job["shed"] = json!(spec.never_sheds.then_some(false));
     job["after"] = json!(spec.after);
     job["files"] = template.files.iter().map(|(path, it)| (path, files::to_json(it))).collect();
     job["fetch"] = template.fetch.iter().map(fetch::to_json).collect();
     match &spec.shape {
         Shape::Service { replicas, max_replicas } => {
             job["replicas"] = json!(replicas);
-            job["max_replicas"] = json!((max_replicas != replicas).then_some(max_replicas));
+            job["max_replicas"] =
+                json!((max_replicas != replicas || spec.keeps_max).then_some(max_replicas));
         }
         Shape::Batch { tasks, retries, schedule } => {
             job["tasks"] = json!(tasks);

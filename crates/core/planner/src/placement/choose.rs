@@ -55,6 +55,8 @@ struct Candidate<'a> {
     is_ample: bool,
     /// Whether a best-effort task would lose a port to it.
     takes_port: bool,
+    /// Whether batch work can write here without hurting a service, and the job would rather leave it so.
+    is_for_writers: bool,
     /// The job's replicas here, old and new.
     replicas: u32,
     /// The new ones, and the memory of each.
@@ -73,7 +75,8 @@ impl Candidate<'_> {
         let pressure = (self.fit.pressure * 1e6) as u32;
         Reverse((
             self.host.sickness().is_some(),
-            self.replicas,
+            // A host for writers comes after a second replica on another, and before a third.
+            if self.is_for_writers && self.replicas == 0 { 3 } else { 2 * self.replicas },
             self.host.is_on_probation(),
             displaces || self.takes_port,
             !self.is_ample,
@@ -144,7 +147,7 @@ pub(crate) fn choose_hosts(
     let least = if job.spec().spread.is_some() { SPREAD_SAMPLE } else { SAMPLE };
     let mut wanted = least.max(2 * count as usize);
     let (exposed, mut roomy) = (survey.exposure_of_service(staffed), 0);
-    let (mut stale, mut fresh) = (0, 0);
+    let (mut stale, mut fresh, gathers) = (0, 0, survey.should_gather(staffed));
     for host in eligible_hosts(survey.ledger, &job.spec().require, rng) {
         let fit = fit_replicas(survey, host, search);
         if matches!(fit, Err(Miss::Stale(_))) {
@@ -168,6 +171,7 @@ pub(crate) fn choose_hosts(
                     fit,
                     is_ample,
                     takes_port,
+                    is_for_writers: gathers && survey.bears_writers(host),
                     replicas,
                     added: 0,
                     size: job.size().memory,

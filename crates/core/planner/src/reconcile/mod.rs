@@ -9,6 +9,7 @@ mod autoscale;
 mod bouts;
 mod canary;
 mod closed;
+mod control;
 mod depend;
 mod habits;
 mod lives;
@@ -28,6 +29,7 @@ mod trial;
 mod turns;
 mod unverified;
 mod verdict;
+mod width;
 mod wish;
 
 use std::time::Duration;
@@ -57,7 +59,7 @@ const VISIT_COST: usize = 10;
 type Duty = fn(&mut Planner, &Survey, &mut Transaction, &Roster) -> Result<(), String>;
 
 /// What cannot wait for a rollout or a move to end.
-const URGENT: [Duty; 2] = [Planner::leave_slow_host, Planner::meet_surge];
+const URGENT: [Duty; 2] = [Planner::leave_slow_host, Planner::autoscale];
 
 /// What a service with no replacement under way may need, most pressing first.
 const UPKEEP: [Duty; 5] = [
@@ -225,6 +227,7 @@ fn pace_of(survey: &Survey, roster: &Roster) -> Pace {
     if is_replacing
         || roster.filled().any(is_ailing)
         || !roster.is_settled()
+        || roster.control.is_some()
         || !roster.is_staffed()
         || survey.has_late_proxy(job)
     {
