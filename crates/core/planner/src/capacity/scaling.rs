@@ -32,10 +32,6 @@ const RELIEF: f32 = 0.8;
 const LARGEST_STEP: f32 = 4.0;
 /// A service is calm while no more than one replica in this many is over target.
 const CALM_DIVISOR: usize = 10;
-/// A worker that is busy for more than the first share of its time queues its requests when batch work
-/// slows it. Replicas are added until it would be busy for the second.
-const QUEUEING: f32 = 0.3;
-const RELAXED: f32 = 0.22;
 
 /// Traffic that a service's replicas cannot serve.
 pub(crate) struct Overload {
@@ -64,7 +60,11 @@ impl<'a> Survey<'a> {
         runs.sort_unstable();
         let newest = serving.iter().map(|it| self.since(it.task.since)).min()?;
         let shared_for = newest.saturating_sub(SHIFTED_AFTER).as_secs() as usize;
-        let windows = runs[(runs.len() - 1) / 2].min(shared_for).min(KEPT_WINDOWS);
+        // Proxies refuse what would have been late, and the rest is then in time.
+        let refused = self.refused_rate(job);
+        let late_for =
+            runs[(runs.len() - 1) / 2].max(if refused > 0.0 { SURGE_WINDOWS } else { 0 });
+        let windows = late_for.min(shared_for).min(KEPT_WINDOWS);
         if windows < SURGE_WINDOWS {
             return None;
         }
@@ -80,15 +80,15 @@ impl<'a> Survey<'a> {
         };
         // Spans count only what was served, and routers all that was asked.
         let called = self.callers_of_job(job).map_or(0.0, |callers| callers.rate as f32);
-        let (count, lasting) = (serving.len() as f32, total(windows).max(called));
-        let offered = lasting.max(total(1));
+        let (count, lasting) = (serving.len() as f32, total(windows).max(called) + refused);
+        let offered = lasting.max(total(1) + refused);
         let example = describe(serving.iter().max_by_key(|it| bad_windows(it))?);
         let proof = Model::of(release).and_then(|model| Some((model, model.proof(f32::INFINITY)?)));
         let Some((model, proof)) = proof else {
             let swamped = serving.iter().filter(|it| self.is_swamped(it)).count();
             let reason = format!("requests pile up, and no rate has ever held: {example}");
             let overload = Overload { offered, each: offered / count / 2.0, reason };
-            return (2 * swamped > serving.len()).then_some(overload);
+            return (refused > 0.0 || 2 * swamped > serving.len()).then_some(overload);
         };
         let held = proof.rate * count;
         if lasting <= NEW_RATE * held + (held / windows as f32).sqrt() {
@@ -103,35 +103,15 @@ impl<'a> Survey<'a> {
         Some(Overload { offered, each, reason })
     }
 
+    /// The requests a second that proxies refuse as a surge, and that no host sees.
+    fn refused_rate(&self, job: &Job) -> f32 {
+        self.callers_of_job(job).map_or(0.0, |callers| callers.refused_rate as f32)
+    }
+
     /// Whether it has had its share of the traffic for long enough to show a surge.
     pub(crate) fn could_show_a_surge(&self, replica: &Replica) -> bool {
         let served = self.since(replica.task.since).saturating_sub(SHIFTED_AFTER);
         replica.is_ready() && replica.measured.is_some() && served.as_secs() >= SURGE_WINDOWS as u64
-    }
-
-    /// The replicas with which the job would bear more batch work, if it bears little and more replicas would help.
-    pub(crate) fn replicas_for_slack(&self, job: &Job, serving: &[&Replica]) -> Option<u32> {
-        let busy = self.busy_workers(job, serving)?;
-        let count = serving.len() as f32;
-        (QUEUEING..1.0)
-            .contains(&(busy / count))
-            .then(|| (busy / RELAXED).min(2.0 * count).ceil() as u32)
-    }
-
-    /// The fewest replicas that [`Survey::replicas_for_slack`] would not add to.
-    pub(crate) fn replicas_keeping_slack(&self, job: &Job, serving: &[&Replica<'a>]) -> u32 {
-        let has_use = self.ledger.counts().queued > 0
-            || serving.iter().any(|it| it.host.best_effort.cpu.0 > 0);
-        let busy = self.busy_workers(job, serving).filter(|_| has_use);
-        busy.filter(|busy| *busy < serving.len() as f32)
-            .map_or(0, |it| (it / QUEUEING).ceil() as u32)
-    }
-
-    /// The sum of the shares of time for which its replicas' workers compute, if it has a promise.
-    fn busy_workers(&self, job: &Job, serving: &[&Replica]) -> Option<f32> {
-        job.spec().template.promise.as_ref()?;
-        let usages = serving.iter().filter_map(|it| it.measured).map(|(_, usage)| usage);
-        Some(usages.map(|it| it.recent.cores / it.workers.map_or(1.0, f32::from)).sum())
     }
 
     fn is_swamped(&self, replica: &Replica) -> bool {
@@ -148,9 +128,12 @@ impl<'a> Survey<'a> {
     }
 
     /// The fewest replicas that would do for the job's promise and its present traffic, and no fewer than its
-    /// file names. While any replica is unmeasured, or several are late, it needs all that it has.
+    /// file names. While any replica is unmeasured, several are late or requests are refused, it needs all that it has.
     pub(crate) fn replicas_enough(&self, job: &'a Job, serving: &[&Replica]) -> u32 {
         let (least, now) = (job.spec().shape.count(), job.current.replicas);
+        if now <= least {
+            return now;
+        }
         let late = serving.iter().filter(|it| bad_windows(it) >= SURGE_WINDOWS).count();
         let rates = serving.iter().map(|it| {
             let (resident, usage) = it.measured?;
@@ -161,7 +144,10 @@ impl<'a> Survey<'a> {
         let (Some((promise, model)), Some(traffic)) = (known, rates.sum::<Option<f32>>()) else {
             return now;
         };
-        if serving.len() < now as usize || CALM_DIVISOR * late > serving.len() {
+        if serving.len() < now as usize
+            || CALM_DIVISOR * late > serving.len()
+            || self.refused_rate(job) > 0.0
+        {
             return now;
         }
         let hosts = BTreeSet::from_iter(serving.iter().map(|it| it.host.id)).len() as u32;
