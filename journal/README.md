@@ -15,6 +15,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Decoding OTLP: a hand scan, kept for its memory more than its speed](otlp-decoding.md)
 - [Coverage that neither overstates nor sticks](coverage-from-holes.md)
 - [The least and the most misses](bounds-on-misses.md)
+- [Counts that outlive an agent's crash](counts-through-a-crash.md)
 
 ## Carrying and keeping measurements
 
@@ -47,6 +48,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Protecting what a promise waits for](dependencies.md)
 - [When throttling is not enough, or does harm](headroom-and-locks.md)
 - [A neighbour that overruns its reservation](overruns.md)
+- [Where a full cell's batch work went](full-cell-ablation.md)
 
 ## The guaranteed throttle
 
@@ -66,6 +68,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [When declarations are wrong and there is no traffic](too-many-admitted.md)
 - [Holding with a host lost](lost-host.md)
 - [Scaling with traffic, and whose tail bars whom](autoscaling.md)
+- [Sizing and placing services for full hosts](sizing-for-full-hosts.md)
 - [A surge or a sick host during a rollout](surges-during-rollouts.md)
 - [A health record for each host](host-health.md)
 - [Replicas that share a limit](shared-limits.md)
@@ -95,9 +98,11 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Judging a promise by its callers](callers.md)
 - [The gateway](gateway.md)
 - [A version is good only on evidence](version-trials.md)
+- [A control tells a bad version from bad times](a-control-for-trials.md)
 - [A rollback leaves the number of replicas alone](rollbacks-keep-the-count.md)
 - [A proxied call gives what a direct one would](proxied-and-direct-calls.md)
 - [Sharing a proxy's places and memory](proxy-admission.md)
+- [Refusing a surge, and routing by true load](surges.md)
 
 ## Hosts and tasks
 
@@ -157,6 +162,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Routes and tasks' use: kept on hosts, read on demand](routes.md)
 - [Reading job files](job-reader.md)
 - [A dashboard that cannot look fresh when it is not](dashboard-in-place.md)
+- [What the dashboard left out](what-the-dashboard-left-out.md)
 - [Local clusters and the demo](local-clusters.md)
 
 ## Tests and benchmarks
@@ -175,9 +181,12 @@ An essay is true of the time when it was written, and a later one may replace it
 - [A cell on one machine](local-cell.md)
 - [A steady test run](steady-ci.md)
 - [A cell benchmark that can judge](fair-cell-benchmark.md)
+- [Where the time goes, on 112 hosts](where-the-time-goes.md)
 
 ## Past measurements
 
+- [The capacity model, measured](capacity-measured.md)
+- [The router beside HAProxy, in stalls, cuts and bursts](router-measured.md)
 - [The baseline](baseline.md)
 - [Every must and aim after 0.1.0, with what was measured](musts-and-aims.md)
 - [The measurements of 0.1.0](measurements-of-0.1.0.md)
