@@ -6,15 +6,14 @@
 use std::time::Duration;
 
 use tailbound_ledger::{
-    Afterwards, Change, Job, JobChange, Proof, Release, Rollout, RolloutChange, Standing,
-    Transaction, Watch,
+    Afterwards, Change, Job, JobChange, Proof, Release, RolloutChange, Standing, Transaction, Watch,
 };
 use tailbound_wire::USEFUL_LIFE;
 
 use super::{
     roster::Roster,
     step,
-    verdict::{SETTLE, is_heard, stays_down},
+    verdict::{SETTLE, is_heard},
 };
 use crate::{
     Planner, Survey,
@@ -47,7 +46,7 @@ enum Finding {
 
 /// The earlier programs that can run beside the present one, latest first.
 fn candidates(job: &Job) -> impl Iterator<Item = &Release> {
-    let is_possible = job.rollout == Rollout::Complete
+    let is_possible = job.canary.is_none()
         && job.class().is_committed()
         && !job.spec().stops_first()
         && !job.current.watch().lacks_control;
@@ -128,8 +127,7 @@ impl Roster<'_> {
     }
 
     fn are_most_down(&self, survey: &Survey) -> bool {
-        let is_down =
-            |it: &&Replica| survey.ledger.cannot_stay_up(it.task) || stays_down(survey, it);
+        let is_down = |it: &&Replica| !it.is_ready() || survey.ledger.cannot_stay_up(it.task);
         2 * self.filled().filter(is_down).count() > self.holders.len()
     }
 
@@ -141,7 +139,10 @@ impl Roster<'_> {
         if host.draining || host.standing != Standing::Present || host.sickness().is_some() {
             return Finding::Over("a control cannot stay on this host", watch);
         }
-        if job.rollout != Rollout::Complete {
+        if host.heir_of(task).is_some() {
+            return Finding::Over("a replica needs the control's room", watch);
+        }
+        if !self.can_go_back() {
             return Finding::NothingYet;
         }
         let was_launched = survey.ledger.track(task).first_ran.is_some() || task.restarts > 0;
