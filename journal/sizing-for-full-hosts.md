@@ -28,8 +28,9 @@ In the fourth row, one stall of the whole cell made a bad window for each of the
 - **Widening is worth most:** 22 bad windows became 7 to 9, and more work finished, since fewer floors fired.
 - **No layout held `ledger`.** I expected that keeping writers away would. With no writer on any of its hosts it was still late for 0.77% of its requests there, evenly on all six.
 - **Hosts of its own did not help it,** and crowded the others. The fewer tasks ran beside it, the better it did.
-- **A lead:** it was as late with all batch work frozen. An agent read `/proc/locks` four times a second whenever it had both a service and a batch task. That blocks every `fcntl` lock on the machine, and SQLite takes several for each request.
+- **The cause was the agent.** `ledger` was as late with all batch work frozen. An agent read `/proc/locks` four times a second whenever it had both a service and a batch task. That blocks every `fcntl` lock on the machine, and SQLite takes several for each request.
   On a busy machine, eight more such readers raised the time for which a bare locking loop was blocked from 47 to 114 ms in 3 s.
+  On `harbor`, in one run each, `ledger` was late for 1.97% of its requests with those reads and 0.38% without. Every row above with batch work had them, so the layouts deserve another look.
 
 ## One function
 
@@ -55,3 +56,22 @@ Four gaps let writers reach a service that syncs. In the fourth row they ran on 
 | A new replica counted as tolerant until it was seen to sync | It counts as its job's oldest replica does |
 | A new program that shared most words with harmless ones, such as a wrapper and its `env`, was taken to be harmless | It counts as unknown until it has been measured itself. If the tolerant hosts are full, one task shares one of them |
 | Seconds at 99% of the target counted as proof that a service bears writers | Only seconds under 75% do |
+
+## Against 39a60e16
+
+`harbor`, with runs of 40 s and one calibration. The new build had this sizing, no rations and fewer reads of `/proc/locks`. It also had a trial of pacing writers across hosts, so it is not exactly any release.
+Runs this short cut off most of the work, and weigh the first seconds heavily. The rivals ran with seed 1 only.
+
+| Policy | Bad windows, of about 172 | Finished CPU s | `ledger`'s bad windows | The other four's |
+|---|--:|--:|--:|--:|
+| The new build | 18, 12, 23 | 104, 126, 101 | 4, 2, 3 | 14, 10, 20 |
+| 39a60e16 | 18, 12, 14 | 70, 22, 27 | 9, 12, 11 | 9, 0, 3 |
+| No batch work | 1 | | 0 | 1 |
+| Separate pools, six hosts for the services | 1 | 164 | 0 | 1 |
+| Labels | Void: the clients lagged | | | |
+
+**The new build finishes 2.8 times the work, and holds no promise.** Separate pools beat it on both counts. `ledger` improved, and the other four got worse.
+
+- Most of their bad seconds hit several services at once, two or three times a run, hedged ones included. That points at something shared: the gateway, the kernel or the machine. It was not traced. One run of 39a60e16 had such a second too.
+- The rest came in the first 4 s, when about ten added replicas start beside the first batch tasks. In seed 3, `login`'s p99 over the whole run was 685 ms. Starting replicas at a low CPU weight, or holding batch work back until they are warm, was not tried.
+- Some services still widened 2 to 3 s after the batch work came, and in seed 3 `ledger` took two steps.
