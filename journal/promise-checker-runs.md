@@ -192,3 +192,15 @@ Each changed check has a new forgery. The model that changed them is their only 
 They held on c77d9dd6, but for one expectation that was mistaken: a rollout that is undone stays `failed`. `surges` did not exist then.
 On 0.5.0, `miss_bounds`, `trials`, `rollbacks`, `seals`, `old_disks`, `load_tests`, `shares` and `silent_proxies` all fail. `hold` and `surges` were not tried on it.
 `hopping` first judged only the hog's use, which a host's own search also cuts, so it now demands a server's order too.
+
+## Seed 651966
+
+One whole run with all drills, on ace46ba9, at a load of over 100 on the machine's other CPUs. It had 104 faults. Every drill held, and all 131 forgeries were caught. **It failed five checks.**
+
+| Check | What it saw | Cause |
+|---|---|---|
+| `backoff` | Three stops came 4.7 to 5.3 s after outages of 6.9 s | The product: [LST-25](bugs/LST-25.md) |
+| `deploys` | A host was still `draining` 44 s after its last task had gone, and so missed 100 s | Probably the product. A restart superseded one replica's replacement as it started, and the drain seems to have waited for that whole rollout |
+| `floor_ends` | Twice, all five hogs ran slowly 6 to 10 s after the floor was lifted, with no event | Not traced. Compilers may have taken that CPU, and batch work yields to them |
+| `proven_rates` | 28 a second was proven, and no second had over 27 | Not traced. The product may add up replicas' different seconds, which would explain run 2 above as well |
+| `miss_bounds` | It held in 280 periods, and wants 300 | The checker. It now reads periods of 5 s at the end, which no run has tried |

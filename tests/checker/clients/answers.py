@@ -34,8 +34,8 @@ class AnswerClients(RouterClients):
 
     def last_reads(self, began: float) -> None:
         super().last_reads(began)
-        for job, start in itertools.product(MEASURED, range(int(began), int(now()) - 30, 10)):
-            self.misses(job, start, start + 10)
+        for job, start in itertools.product(MEASURED, range(int(began), int(now()) - 30, 5)):
+            self.misses(job, start, start + 5)
 
     def capacity(self, job: str = "") -> None:
         job = job or random.choice([*MEASURED, "web"])
