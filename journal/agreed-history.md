@@ -90,7 +90,7 @@ The synthetic hosts vouch for their seconds at once. Real ones send many vouches
 In order. Steps 1 and 2 are built and tested at commit 9374cbb2, in the crate `node/historian`. That commit is an ancestor of the main branch, but its files were left out, so bring them in first with `git diff 3938a333 9374cbb2 | git apply -3`. Steps 3 and 4 then implement its trait `Cluster`.
 
 1. **Files and copying:** a folder, a protocol between servers, and the leader's and followers' loops. They need a new `Opening` on the feed's port.
-2. **The import** of `history.redb`, by the first leader, before its first seal. It has been tried only on the archive's stored fixture. Seconds that the old history had
+2. **The import** of `history.redb`, by the first leader, before its first seal. It gives the same windows for the stored folders of disk formats 1 to 4, which are all small. Seconds that the old history had
    already charged to a silent host stay at a low coverage when that host delivers them. Nothing deletes the old file yet.
 3. **The log.** Put the `Manifest` in the replicated state, and add a command for `Change` under cluster version 3. Propose with `propose_in`, beside the lanes.
    Followers need a route by which the leader commits their fence. Add `core/history` to the sources of `codec/tests/released.rs`.

@@ -31,9 +31,10 @@ pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
 pub use host::{HostEvent, HostFeed, Lease, Spill, Unsent};
 pub use hub::{
-    Account, Breaches, Checkpoint, Excerpt, Header, Hearsay, History, HistoryCounts, HistoryPiece,
-    Joiner, Measured, Named, Names, Reading, Recent, Request, SILENT_AFTER, Service, Shelf, Slice,
-    Snapshot, Spell, Stored, Sum, Tier, Tracker, TrackerEvent, Verdicts, Window, Worst,
+    Account, Breaches, Checkpoint, Counted, Excerpt, Exported, Header, Hearsay, History,
+    HistoryCounts, HistoryPiece, Joiner, Measured, Named, Names, Reading, Recent, Request,
+    SILENT_AFTER, Service, Shelf, Slice, Snapshot, Spell, Stored, Sum, Tier, Tracker, TrackerEvent,
+    Verdicts, Window, Worst,
 };
 pub use load::{Load, Probe};
 pub use message::{

@@ -9,7 +9,7 @@ use std::{
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
-use tailbound_feed::{Contributor, Vouch};
+use tailbound_feed::{Contributor, Counted, Vouch};
 use tailbound_model::{HostName, Incarnation};
 
 use crate::{
@@ -128,6 +128,15 @@ pub(crate) struct Books {
 }
 
 impl Books {
+    /// Takes what an old history has counted of one start.
+    pub fn adopt(&mut self, old: Counted) {
+        let ((incarnation, host), (counted, closed, waiting)) = (old.sender, Default::default());
+        let mut start = Start { incarnation, floor: old.floor, counted, closed, heard: 0, waiting };
+        old.sequences.into_iter().for_each(|sequences| start.counted.insert(sequences));
+        old.closed.into_iter().for_each(|second| start.closed.insert(second..second + 1));
+        self.hosts.entry(host).or_default().starts.push(start);
+    }
+
     /// Counts all of a bundle's deltas or none, since a merged sketch cannot be taken apart, and says which.
     /// Deltas that were made in the `forgotten` seconds may have been counted by books that are lost.
     pub fn admit(

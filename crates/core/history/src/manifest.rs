@@ -11,7 +11,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tailbound_feed::Tier;
 
-use crate::{File, Lane, MEMORY, Ranges};
+use crate::{File, Lane, MEMORY, Ranges, import::Imported};
 
 /// Beyond so many, the seconds between the two nearest count as lost too.
 const MAX_BLIND_STRETCHES: usize = 256;
@@ -120,6 +120,7 @@ pub(crate) enum Edit {
     },
     Lose(File),
     Fence,
+    Import(Imported),
 }
 
 /// An entry of the Raft log. It applies only to the manifest that it was drafted from.
@@ -202,6 +203,7 @@ impl Manifest {
                 self.hours.remove(&hour);
                 self.blind.insert(Tier::Hour.seconds(hour));
             }
+            Edit::Import(ref imported) => self.import(imported),
             Edit::Lose(file) => self.lose(file),
             Edit::Fence => self.numbers[Lane::Seals as usize] += 1,
         }

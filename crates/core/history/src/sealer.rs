@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use tailbound_feed::{Bundle, Cell, Names, Service, Stored, Tier, callee_of};
+use tailbound_feed::{Bundle, Cell, History, Names, Service, Stored, Tier, callee_of};
 use tailbound_model::{HostName, JobId, Mono};
 
 use crate::{
@@ -68,20 +68,6 @@ impl Open {
         }
         blocks
     }
-
-    /// A block of the changes to the holes, with the seconds that it spans.
-    fn holes(self) -> Option<(Range<u64>, Builder)> {
-        let mut runs = Vec::from_iter(self.charges.0.into_iter().filter(|(_, tasks)| *tasks != 0));
-        runs.sort_unstable_by_key(|((job, _), _)| *job);
-        let seconds = runs.iter().map(|((_, seconds), _)| seconds.clone());
-        let span = seconds.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
-        let mut block = Builder::default();
-        for row in runs.chunk_by(|a, b| a.0.0 == b.0.0) {
-            let holes = row.iter().map(|((_, seconds), tasks)| (seconds.clone(), *tasks)).collect();
-            block.push(row[0].0.0, &Row { holes, ..Row::default() });
-        }
-        Some((span, block))
-    }
 }
 
 /// What has become of a [`Sealer`]'s last seal.
@@ -135,6 +121,16 @@ impl Sealer {
             open: Open::default(),
             sealed: None,
         })
+    }
+
+    /// Goes on from an `old` history that has just been [imported](crate::Import).
+    pub fn adopt(&mut self, old: &History) {
+        let reading = old.read(old.settled(), 0..0, None);
+        let (names, known) = reading.extent();
+        (self.names, self.has_new_names) = (names.clone(), true);
+        (self.progress.first, self.progress.until) = (Some(0), known.end);
+        self.progress.settled.insert(known);
+        old.counted().for_each(|counted| self.books.adopt(counted));
     }
 
     /// Whether it should be given another bundle before its next seal.
@@ -229,7 +225,7 @@ impl Sealer {
             books: name(tailbound_codec::encode(&self.books).into()),
             names: mem::take(&mut self.has_new_names)
                 .then(|| name(tailbound_codec::encode(&self.names).into())),
-            holes: open.holes().map(|(span, block)| (span, name(block.finish()))),
+            holes: open.charges.into_block().map(|(span, block)| (span, name(block.finish()))),
             progress: self.progress.clone(),
         };
         self.sealed = Some((seal.books, receipts));

@@ -188,6 +188,11 @@ impl Archive {
     }
 }
 
+/// Fails unless the disk of `folder` can take `bytes` more, and still leave the log its share and what that `needs`.
+pub fn take_room(folder: &Path, needs: u64, bytes: u64) -> Result<(), Error> {
+    Room::new(folder, needs).take(bytes)
+}
+
 /// redb trusts its file, and may panic on damage.
 fn unless_it_panics<T>(work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
     catch_unwind(AssertUnwindSafe(work))

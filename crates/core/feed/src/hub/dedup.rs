@@ -1,6 +1,9 @@
 //! Counts each delta exactly once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, Incarnation};
@@ -18,6 +21,19 @@ const PERIOD_SECONDS: u64 = 15;
 
 /// One start of one host.
 pub(super) type Sender = (Incarnation, HostName);
+
+/// What a history knows of one start of one host, for the one that takes its place.
+#[derive(Debug)]
+pub struct Counted {
+    /// The start and the host.
+    pub sender: (Incarnation, HostName),
+    /// No earlier delta would be counted any more.
+    pub floor: u64,
+    /// Deltas that are surely counted.
+    pub sequences: Vec<Range<u64>>,
+    /// The latest of the seconds that those closed.
+    pub closed: Vec<u64>,
+}
 
 /// The deltas of one start of one host that are counted, or never will be.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -134,6 +150,16 @@ impl Dedup {
         }
         self.admitted += contributors.len() as u64;
         Some(due)
+    }
+
+    /// Every start, with the seconds that `closed` gives for it.
+    pub fn each(&self, closed: impl Fn(&Sender) -> Vec<u64>) -> impl Iterator<Item = Counted> {
+        self.seen.iter().map(move |(sender, seen)| {
+            let floor = seen.through.saturating_add(1);
+            let beyond = seen.beyond.keys().map(|it| *it..it.saturating_add(1));
+            let sequences = beyond.chain(std::iter::once(seen.lost + 1..floor)).collect();
+            Counted { sender: sender.clone(), floor, sequences, closed: closed(sender) }
+        })
     }
 
     /// The bundle of these admitted deltas had attempts at batch tasks.

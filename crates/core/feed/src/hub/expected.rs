@@ -51,6 +51,20 @@ impl Expected {
         runs.fold(0, u64::saturating_add).max(self.by_ledger(seconds))
     }
 
+    /// Such a stretch, in parts that each have the same number of tasks, if that is not 0.
+    pub fn levels(&self, seconds: Range<u64>) -> impl Iterator<Item = (Range<u64>, u64)> {
+        let edges = self.runs.iter().flat_map(|(run, _)| [run.start, run.end]);
+        let inner = edges.chain(self.started.keys().copied()).filter(|edge| seconds.contains(edge));
+        let mut edges =
+            Vec::from_iter(inner.chain([seconds.start, seconds.end.max(seconds.start)]));
+        edges.sort_unstable();
+        edges.dedup();
+        let parts = (1..edges.len()).map(move |at| edges[at - 1]..edges[at]);
+        parts
+            .map(|part| (part.clone(), self.in_hole(&(part.start..part.start + 1))))
+            .filter(|it| it.1 > 0)
+    }
+
     /// The task-seconds of one cell. A rollup does not say which of its seconds its tasks ran in, so a
     /// run that touches it speaks for all of them, less those that hosts say had `ended`.
     pub fn in_cell(&self, seconds: &Range<u64>, ended: u64) -> u64 {

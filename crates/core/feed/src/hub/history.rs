@@ -10,7 +10,7 @@ use tailbound_model::{HostName, Incarnation, JobId, Mono};
 use super::{
     checkpoint::{Checkpoint, Header},
     corrections::Corrections,
-    dedup::Dedup,
+    dedup::{Counted, Dedup},
     names::Service,
     reading::{Reading, Window},
     refill::{Books, Comparison, Join, Joiner, Meanwhile, Snapshot, Standoff},
@@ -293,6 +293,12 @@ impl History {
         if !self.is_filling() && due > self.totalled {
             self.add_to_totals(due);
         }
+    }
+
+    /// The deltas that it has counted.
+    pub fn counted(&self) -> impl Iterator<Item = Counted> {
+        let Books { dedup, rosters, .. } = &self.state.books;
+        dedup.each(|(start, host)| rosters.closed_by(host, *start))
     }
 
     /// The last second whose silent hosts have been noted.

@@ -21,10 +21,11 @@ mod tracker;
 
 pub use breach::Breaches;
 pub use checkpoint::{Checkpoint, Header};
+pub use dedup::Counted;
 pub use hearing::{Hearsay, SILENT_AFTER};
 pub use history::{History, HistoryCounts};
 pub use names::{Named, Names, Service};
-pub use reading::{Account, Reading, Shelf, Window};
+pub use reading::{Account, Exported, Reading, Shelf, Window};
 pub use refill::{HistoryPiece, Joiner, Snapshot};
 pub use slice::{Slice, Tier};
 pub use store::{Excerpt, Recent};

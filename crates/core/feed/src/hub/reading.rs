@@ -17,6 +17,10 @@ use super::{
 };
 use crate::{ALL_BATCH, Attempts, WindowQuery, called};
 
+mod export;
+
+pub use export::Exported;
+
 /// A job's silent seconds are listed, as unmeasured windows, for this long.
 const SILENCE_LISTED_SECONDS: u64 = 3600;
 

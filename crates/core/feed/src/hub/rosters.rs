@@ -155,6 +155,15 @@ impl Rosters {
         roster.incarnation.is_some_and(|it| it != start) && !roster.inherited.contains(&start)
     }
 
+    /// The seconds of the last minute that the host has closed, if this is its latest `start`.
+    pub fn closed_by(&self, host: &HostName, start: Incarnation) -> Vec<u64> {
+        let Some(roster) = self.hosts.get(host).filter(|it| it.incarnation == Some(start)) else {
+            return Vec::new();
+        };
+        let recent = roster.latest.saturating_sub(60)..=roster.latest;
+        recent.filter(|second| roster.has_closed(*second)).collect()
+    }
+
     /// The latest second that the host has closed.
     pub fn latest(&self, host: &HostName) -> u64 {
         self.hosts.get(host).unwrap_or(&STRANGER).latest
