@@ -9,32 +9,22 @@ use std::{
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
-use tailbound_feed::{Contributor, Counted, Vouch};
-use tailbound_model::{HostName, Incarnation};
+use tailbound_feed::{Contributor, Vouch, callee_of};
+use tailbound_model::{HostName, Incarnation, JobId};
 
 use crate::{
-    Life, MEMORY, Ranges,
+    Counted, Life, MEMORY, Ranges, Receipt,
     debts::{Charges, Debts},
-    outbox,
 };
 
 /// A host resends only for its last few starts, so none of those is forgotten.
-const MAX_STARTS: usize = 4 * outbox::MAX_STARTS;
+const MAX_STARTS: usize = 4 * tailbound_feed::MAX_STARTS;
 /// Beyond so many gaps in one start's deltas, the oldest is given up.
 const MAX_GAPS: usize = 256;
 /// Beyond so many, the oldest are dropped and their seconds stay uncovered.
 const MAX_WAITING_VOUCHES: usize = 1024;
-
-/// Tells a host which of its deltas it may let go of. It is sent only once that is committed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Receipt {
-    /// The host.
-    pub host: HostName,
-    /// The start and the sequence of the newest delta that the leader has seen, whether or not it counted that.
-    pub heard: (Incarnation, u64),
-    /// For each start, the deltas that are on a majority's disks, or will never be counted.
-    pub done: Vec<(Incarnation, Ranges)>,
-}
+/// A silent router is taken to call what it last did for so many seconds. After that only the ledger speaks for it.
+const CALLS_TRUSTED: u64 = 300;
 
 /// One start of a host's agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,14 +87,23 @@ struct Host {
     /// The one that was heard last comes last.
     starts: Vec<Start>,
     debts: Debts,
-    /// What its next receipt will say was [`Receipt::heard`].
+    /// The last second that it closed, and the numbers of the jobs that its router then called.
+    calls: (u64, Vec<JobId>),
+    /// What its next receipts will say was [`Receipt::heard`].
     #[serde(skip)]
     heard: Vec<(Incarnation, u64)>,
+    /// The latest [`Contributor::holds`].
+    #[serde(skip)]
+    holds: Option<Vec<Incarnation>>,
 }
 
 impl Host {
     fn hear(&mut self, one: &Contributor, age: u64) -> &mut Start {
         let incarnation = one.incarnation;
+        match (&mut self.holds, &one.holds) {
+            (Some(all), Some(more)) => all.extend(more),
+            (all, more) => all.clone_from(more),
+        }
         match self.heard.iter_mut().find(|(start, _)| *start == incarnation) {
             Some((_, sequence)) => *sequence = one.sequence.max(*sequence),
             None => self.heard.push((incarnation, one.sequence)),
@@ -158,6 +157,14 @@ impl Books {
                 Some(host) => host,
                 None => self.hosts.entry(one.host.clone()).or_default(),
             };
+            if let Some((second, jobs)) = one.closes.as_ref().filter(|_| is_new)
+                // After a step back of time, the newest delta has an earlier second.
+                && (*second > host.calls.0 || one.kept_from == one.sequence)
+            {
+                host.calls.0 = *second;
+                host.calls.1.clear();
+                host.calls.1.extend(jobs.iter().filter(|job| callee_of(**job).is_some()));
+            }
             let start = host.hear(one, age);
             let mut whole = [None; 3];
             if is_new {
@@ -177,40 +184,72 @@ impl Books {
         is_new
     }
 
+    /// The lives of the host's tasks and calls, unless it has reported all of the `stretches` whole.
+    pub fn if_late(
+        &self,
+        stretches: &[Range<u64>],
+        name: &HostName,
+        lives: impl IntoIterator<Item = Life>,
+    ) -> Vec<Life> {
+        if stretches.iter().all(|seconds| self.has_whole(name, seconds)) {
+            return Vec::new();
+        }
+        let mut lives = Vec::from_iter(lives);
+        if let Some((last, jobs)) = self.hosts.get(name).map(|host| &host.calls) {
+            let seconds = last.saturating_sub(1)..last.saturating_add(CALLS_TRUSTED);
+            let unlisted =
+                Vec::from_iter(jobs.iter().filter(|job| lives.iter().all(|it| it.job != **job)));
+            lives.extend(
+                unlisted.into_iter().map(|job| Life { job: *job, seconds: seconds.clone() }),
+            );
+        }
+        lives
+    }
+
+    pub fn has_whole(&self, name: &HostName, seconds: &Range<u64>) -> bool {
+        self.hosts.get(name).is_some_and(|host| host.starts.iter().any(|it| it.has_whole(seconds)))
+    }
+
+    /// The ledger does not list these.
+    pub fn gateways(&self) -> impl Iterator<Item = &HostName> {
+        self.hosts.keys().filter(|name| name.is_gateway())
+    }
+
     /// Charges the host with its `lives` in those of the `stretches` of seconds that it has not reported whole.
     pub fn settle(
         &mut self,
         stretches: &[Range<u64>],
-        (name, lives): (&HostName, impl IntoIterator<Item = Life>),
+        (name, lives): (&HostName, &[Life]),
         charges: &mut Charges,
     ) {
         let starts = self.hosts.get(name).map_or(&[][..], |host| &host.starts);
-        if stretches.iter().all(|seconds| starts.iter().any(|it| it.has_whole(seconds))) {
-            return;
-        }
         let mut whole = Ranges::default();
         for closed in starts.iter().flat_map(|it| it.closed.iter()) {
             whole.insert(closed.start + 1..closed.end - 1);
         }
-        let lives = Vec::from_iter(lives);
-        if !lives.is_empty() {
-            let debts = &mut self.hosts.entry(name.clone()).or_default().debts;
-            let gaps = stretches.iter().flat_map(|seconds| whole.gaps(seconds.clone()));
-            gaps.for_each(|gap| debts.charge(gap, &lives, charges));
-        }
+        let debts = &mut self.hosts.entry(name.clone()).or_default().debts;
+        let gaps = stretches.iter().flat_map(|seconds| whole.gaps(seconds.clone()));
+        gaps.for_each(|gap| debts.charge(gap, lives, charges));
     }
 
     /// Forgets what no host can send any more, and yields receipts for the hosts that were heard since the last call.
     pub fn close(&mut self, age: u64, now_second: u64) -> Vec<Receipt> {
         let mut receipts = Vec::new();
         self.hosts.retain(|name, host| {
+            let holds = host.holds.take();
             for heard in host.heard.drain(..) {
-                let done = host.starts.iter().map(|start| {
-                    let mut done = start.counted.clone();
-                    done.insert(0..start.floor);
-                    (start.incarnation, done)
-                });
-                receipts.push(Receipt { host: name.clone(), heard, done: done.collect() });
+                let mut asked = Vec::from_iter(holds.iter().flatten().copied().chain([heard.0]));
+                asked.sort_unstable();
+                asked.dedup();
+                let done = |asked| {
+                    let start = host.starts.iter().rfind(|start| start.incarnation == asked);
+                    let mut done = start.map(|it| it.counted.clone()).unwrap_or_default();
+                    done.insert(0..start.map_or(0, |it| it.floor));
+                    (asked, done)
+                };
+                let (done, is_for_each_server) =
+                    (asked.into_iter().map(done).collect(), holds.is_none());
+                receipts.push(Receipt { host: name.clone(), heard, done, is_for_each_server });
             }
             host.starts.retain(|start| age.saturating_sub(start.heard) <= MEMORY);
             host.debts.forget_before(now_second.saturating_sub(MEMORY));

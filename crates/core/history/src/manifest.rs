@@ -10,6 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tailbound_feed::Tier;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{File, Lane, MEMORY, Ranges, import::Imported};
 
@@ -118,7 +119,7 @@ pub(crate) enum Edit {
     DropHour {
         hour: u64,
     },
-    Lose(File),
+    Lose(Vec<File>),
     Fence,
     Import(Imported),
 }
@@ -174,6 +175,19 @@ impl Manifest {
         self.progress.until
     }
 
+    /// Its encoding with a checksum, for a copy outside the log.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = tailbound_codec::encode(self);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// Reads that back, unless it is damaged.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (body, checksum) = bytes.split_last_chunk()?;
+        tailbound_codec::decode(body).ok().filter(|_| xxh3_64(body).to_le_bytes() == *checksum)
+    }
+
     /// Applies a committed change.
     pub fn apply(&mut self, change: &Change) -> Result<(), Stale> {
         if change.edit != Edit::Fence && change.number != self.number(change.lane()) + 1 {
@@ -204,7 +218,7 @@ impl Manifest {
                 self.blind.insert(Tier::Hour.seconds(hour));
             }
             Edit::Import(ref imported) => self.import(imported),
-            Edit::Lose(file) => self.lose(file),
+            Edit::Lose(ref files) => files.iter().for_each(|file| self.lose(*file)),
             Edit::Fence => self.numbers[Lane::Seals as usize] += 1,
         }
         self.blind.widen_to(MAX_BLIND_STRETCHES);
@@ -240,6 +254,19 @@ impl Manifest {
             minute.rolled.extend(rolled.into_iter().filter(|_| !minute.is_coarse));
         }
         Some(())
+    }
+
+    /// The ledger has had to forget lives in these seconds before they were settled, so they get no coverage.
+    pub fn doubt(&mut self, seconds: Range<u64>) {
+        self.blind.insert(seconds);
+        self.blind.widen_to(MAX_BLIND_STRETCHES);
+    }
+
+    /// What a server that has only the `held` files can say. Coverage shows what the others hold.
+    pub fn within(&self, held: &BTreeSet<File>) -> Self {
+        let mut rest = self.clone();
+        self.wanted(held).for_each(|file| rest.lose(file));
+        rest
     }
 
     /// Does without a file, by its finer or coarser copy if it has one.

@@ -8,20 +8,23 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use tailbound_feed::{Bundle, Cell, History, Names, Service, Stored, Tier, callee_of};
+use tailbound_feed::{Bundle, Cell, Names, Service, Stored, Tier, callee_of};
 use tailbound_model::{HostName, JobId, Mono};
 
 use crate::{
-    Change, Draft, File, Files, Lane, Life, MEMORY, Manifest, Receipt, Unreadable,
+    Change, Draft, Exported, File, Files, Lane, Life, MEMORY, Manifest, Receipt, Unreadable,
     block::{Builder, Row},
     books::Books,
     debts::Charges,
     file::load,
     manifest::{Edit, Part, Progress, Seal},
+    overlap,
 };
 
-/// A second is whole once the next has arrived too, which is this long after it began, less a margin.
+/// A second is settled this long after its end, even if hosts have yet to report it.
 const SETTLE_SECONDS: u64 = 3;
+/// It is whole once the next has arrived too, which is no sooner than this.
+const WHOLE_SECONDS: u64 = 1;
 /// If time has moved on by more, there was an outage or a leap.
 pub(crate) const STRIDE_SECONDS: u64 = 60;
 /// With one more bundle, a seal holds some 100 MB of cells.
@@ -39,6 +42,7 @@ struct Open {
     vouched: HashMap<(u64, JobId), [u64; 2], FixedState>,
     minutes: BTreeSet<u64>,
     charges: Charges,
+    has_heard: bool,
 }
 
 impl Open {
@@ -123,19 +127,27 @@ impl Sealer {
         })
     }
 
-    /// Goes on from an `old` history that has just been [imported](crate::Import).
-    pub fn adopt(&mut self, old: &History) {
-        let reading = old.read(old.settled(), 0..0, None);
-        let (names, known) = reading.extent();
-        (self.names, self.has_new_names) = (names.clone(), true);
-        (self.progress.first, self.progress.until) = (Some(0), known.end);
-        self.progress.settled.insert(known);
-        old.counted().for_each(|counted| self.books.adopt(counted));
+    /// Goes on from an old history that has just been [imported](crate::Import). It takes the pieces that are for the books.
+    pub fn adopt(&mut self, piece: Exported) {
+        match piece {
+            Exported::Counted(starts) => starts.into_iter().for_each(|it| self.books.adopt(it)),
+            Exported::End { names, known, until } => {
+                (self.names, self.has_new_names) = (names, true);
+                (self.progress.first, self.progress.until) = (Some(0), until);
+                self.progress.settled = known;
+            }
+            Exported::Slice(..) | Exported::Holes(_) => {}
+        }
+    }
+
+    /// Whether it has heard nobody since its last seal, and knows of no gateway.
+    pub fn is_idle(&self) -> bool {
+        !self.open.has_heard && self.books.gateways().next().is_none()
     }
 
     /// Whether it should be given another bundle before its next seal.
     pub fn has_room(&self) -> bool {
-        let Open { cells, vouched, minutes, charges } = &self.open;
+        let Open { cells, vouched, minutes, charges, .. } = &self.open;
         cells.len() + vouched.len() + charges.0.len() < MAX_CELLS && minutes.len() < MAX_MINUTES
     }
 
@@ -146,6 +158,7 @@ impl Sealer {
     /// Counts a bundle unless any of it has been counted, and says whether it did. Its hosts get receipts either way.
     pub fn handle_bundle(&mut self, now: Mono, bundle: Bundle) -> bool {
         let age = self.age(now);
+        self.open.has_heard = true;
         let Open { vouched, charges, .. } = &mut self.open;
         let is_new =
             self.books.admit((age, &self.forgotten), &bundle.contributors, charges, |it| {
@@ -208,8 +221,33 @@ impl Sealer {
         if self.sealed.is_some() {
             return None;
         }
-        let stretches = self.advance(now, now_second);
-        hosts.for_each(|host| self.books.settle(&stretches, host, &mut self.open.charges));
+        let (mut stretches, early) = self.due(now_second);
+        let asked = Vec::from_iter(
+            stretches.iter().cloned().chain([early.clone()]).filter(|it| !it.is_empty()),
+        );
+        let mut late = BTreeMap::new();
+        for (name, lives) in hosts {
+            let lives = self.books.if_late(&asked, name, lives);
+            late.extend((!lives.is_empty()).then(|| (name.clone(), lives)));
+        }
+        for name in self.books.gateways() {
+            late.entry(name.clone()).or_insert_with(|| self.books.if_late(&asked, name, []));
+        }
+        late.retain(|_, lives| !lives.is_empty());
+        late.iter().for_each(|(name, lives)| {
+            self.books.settle(&stretches, (name, lives), &mut self.open.charges)
+        });
+        // Later seconds need not wait, as long as nobody owes them.
+        let is_owed = |seconds: Range<u64>| {
+            let owes = |name, lives: &[Life]| {
+                lives.iter().any(|it| overlap(&it.seconds, &seconds) > 0)
+                    && !self.books.has_whole(name, &seconds)
+            };
+            late.iter().any(|(name, lives)| owes(name, lives))
+        };
+        let until = early.clone().find(|second| is_owed(*second..second + 1)).unwrap_or(early.end);
+        stretches.push(early.start..until);
+        self.advance((now, now_second), stretches, until);
         let receipts = self.books.close(self.progress.age, now_second);
 
         let (number, mut files) = (self.number + 1, Vec::new());
@@ -232,12 +270,12 @@ impl Sealer {
         Some(Draft::new(Change { number, edit: Edit::Seal(Box::new(seal)) }, files))
     }
 
-    /// Moves on to the present, and returns the seconds that are to be settled.
+    /// The seconds that must be settled now, and those after them that may be.
     ///
     /// Time may have stepped either way. Settling a second again charges nothing twice, but the ledger no longer
     /// has the lives of long ago, so a leap passes over what was settled before.
-    fn advance(&mut self, now: Mono, now_second: u64) -> Vec<Range<u64>> {
-        let (age, due) = (self.age(now), now_second.saturating_sub(SETTLE_SECONDS));
+    fn due(&self, now_second: u64) -> (Vec<Range<u64>>, Range<u64>) {
+        let [due, latest] = [SETTLE_SECONDS, WHOLE_SECONDS].map(|it| now_second.saturating_sub(it));
         let (settled, from) = (&self.progress.settled, self.progress.until);
         let stretches = match due.checked_sub(from) {
             None | Some(0) => Vec::new(),
@@ -245,13 +283,17 @@ impl Sealer {
             // No host holds anything older, so that stays unsettled and uncovered.
             Some(_) => settled.gaps(from.max(due.saturating_sub(MEMORY))..due).collect(),
         };
+        (stretches, if (due..=latest).contains(&from) { from } else { due }..latest)
+    }
+
+    fn advance(&mut self, (now, now_second): (Mono, u64), stretches: Vec<Range<u64>>, until: u64) {
+        let age = self.age(now);
         stretches.iter().for_each(|seconds| self.progress.settled.insert(seconds.clone()));
         let first = stretches.first().map(|seconds| seconds.start);
         self.progress.first = first.into_iter().chain(self.progress.first).min();
         self.progress.settled.shrink_to(MAX_SETTLED_STRETCHES);
-        (self.progress.until, self.progress.age) = (due, age);
+        (self.progress.until, self.progress.age) = (until, age);
         self.progress.latest = self.progress.latest.max(now_second);
-        stretches
     }
 
     /// Call it whenever the manifest has changed.

@@ -6,13 +6,17 @@ use std::{
     io::{self, Write},
     ops::Range,
     os::unix::fs::{DirBuilderExt, FileExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tailbound_history::{File, Files, Unreadable};
+use tailbound_history::{File, Files, Manifest, Unreadable};
+
+use crate::room::Room;
+
+const MANIFEST: &str = "manifest";
 
 /// A folder of immutable files. One appears under its name only when it is whole and synced.
 #[derive(Debug)]
@@ -23,10 +27,14 @@ pub struct Folder {
     drafts: AtomicU64,
     /// Why the last write failed, if it did.
     trouble: Mutex<Option<String>>,
+    /// The room that its files took when the disk ran short, for as long as it is.
+    cramped_at: Mutex<Option<u64>>,
 }
 
 impl Folder {
-    pub(crate) fn open(path: PathBuf) -> io::Result<Self> {
+    /// The one in a server's `data` folder.
+    pub fn open(data: &Path) -> io::Result<Self> {
+        let path = data.join("history");
         DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
         let mut held = BTreeSet::new();
         for entry in fs::read_dir(&path)? {
@@ -39,8 +47,8 @@ impl Folder {
         }
         // A crash may have left names that are not synced, and this start will say that they are.
         [&path, &path.join("..")].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())?;
-        let (log_needs, drafts, trouble) = Default::default();
-        Ok(Self { path, held: Mutex::new(held), log_needs, drafts, trouble })
+        let (log_needs, drafts, trouble, cramped_at) = Default::default();
+        Ok(Self { path, held: Mutex::new(held), log_needs, drafts, trouble, cramped_at })
     }
 
     /// From now on it leaves at least this much of the disk free, however small the disk is.
@@ -76,20 +84,52 @@ impl Folder {
             return Ok(());
         }
         let bytes = new.iter().map(|(file, _)| file.room()).sum();
-        tailbound_archive::take_room(&self.path, self.log_needs.load(Relaxed), bytes)
-            .map_err(io::Error::other)?;
+        Room::of(&self.path, self.log_needs.load(Relaxed))?.take(bytes)?;
         for (file, content) in &new {
-            let draft = self.path.join(format!("{}.new", self.drafts.fetch_add(1, Relaxed)));
-            let written = fs::File::create(&draft).and_then(|mut it| {
-                it.write_all(content)?;
-                it.sync_all()?;
-                fs::rename(&draft, self.path.join(file.to_string()))
-            });
-            written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+            self.put(&file.to_string(), content)?;
         }
         fs::File::open(&self.path)?.sync_all()?;
         self.held.lock().extend(new.iter().map(|(file, _)| file));
         Ok(())
+    }
+
+    fn put(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        let draft = self.path.join(format!("{}.new", self.drafts.fetch_add(1, Relaxed)));
+        let written = fs::File::create(&draft).and_then(|mut it| {
+            it.write_all(content)?;
+            it.sync_all()?;
+            fs::rename(&draft, self.path.join(name))
+        });
+        written.inspect_err(|_| drop(fs::remove_file(&draft)))
+    }
+
+    /// The room that its files take.
+    pub fn bytes(&self) -> u64 {
+        self.held.lock().iter().map(File::room).sum()
+    }
+
+    /// The most that the history should take of this disk. On one that is short, it stays as large as it was.
+    pub(crate) fn limit(&self) -> u64 {
+        let room = Room::of(&self.path, self.log_needs.load(Relaxed));
+        let mut cramped_at = self.cramped_at.lock();
+        *cramped_at = room
+            .is_ok_and(|it| it.is_cramped())
+            .then(|| cramped_at.unwrap_or_else(|| self.bytes()));
+        cramped_at.unwrap_or(u64::MAX)
+    }
+
+    /// Keeps a copy of a manifest beside its files, since a backup's names files that are long gone.
+    pub(crate) fn save(&self, manifest: &Manifest) -> io::Result<()> {
+        self.put(MANIFEST, &manifest.to_bytes())?;
+        fs::File::open(&self.path)?.sync_all()
+    }
+
+    /// The last manifest that was saved, unless there is none or it is damaged.
+    pub fn saved(&self) -> io::Result<Option<Manifest>> {
+        match fs::read(self.path.join(MANIFEST)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            content => Ok(Manifest::from_bytes(&content?)),
+        }
     }
 
     /// One that cannot be deleted is found again at the next start.

@@ -3,11 +3,12 @@
 use std::{
     collections::BTreeSet,
     convert::Infallible,
+    io,
     sync::{Arc, Weak},
     time::Duration,
 };
 
-use tailbound_history::{File, Manifest};
+use tailbound_history::{Change, File, Manifest, Totals};
 use tokio::time::{sleep, timeout};
 
 use crate::{Cluster, Historian, RETRY, peers::Peer};
@@ -19,24 +20,90 @@ const BATCH_FILES: usize = 256;
 const SCRUBBED_BYTES_PER_SECOND: u64 = 100 << 10;
 /// A server whose manifest stands still looks for damaged files this often.
 const IDLE: Duration = Duration::from_secs(1);
+/// A restore after a crash of every server lacks at most this much of the history.
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
 impl<C: Cluster> Historian<C> {
-    /// Runs for as long as the server does.
+    /// Runs for as long as the server does, once the cluster's version lets it.
     pub async fn follow(self: &Arc<Self>) -> Infallible {
+        let found = self.folder.held();
+        while self.fence().await.is_err() {
+            sleep(RETRY).await;
+        }
+        // They may be of another epoch, whose numbers mean nothing here. No draft that counted on them can commit now.
+        let manifest = self.pin();
+        let strays = Vec::from_iter(found.difference(&manifest.files().collect()).copied());
+        *self.totals.lock() = Totals::after(&manifest);
+        drop(manifest);
+        self.aside(move |this| {
+            // The saved copy may name some of them.
+            let manifest = this.pin();
+            if !manifest.awaits_import() && this.folder.save(&manifest).is_ok() {
+                *this.saved.lock() = Some(manifest);
+            }
+            this.folder.remove(&strays);
+        })
+        .await;
         tokio::select! {
             never = self.keep_copying() => never,
-            never = async {
-                self.arrive().await;
-                self.keep_scrubbing().await
-            } => never,
+            never = self.keep_totals() => never,
+            never = self.keep_saving() => never,
+            never = async { self.arrive().await; self.keep_scrubbing().await } => never,
         }
+    }
+
+    /// Has the leader commit [`Change::fence`], and returns once this server has applied that.
+    async fn fence(&self) -> io::Result<()> {
+        match self.cluster.leader().ok_or(io::ErrorKind::NotFound)? {
+            (leader, term) if leader == self.name => {
+                self.cluster.propose(term, &Change::fence()).await?
+            }
+            (leader, _) => Peer::new(leader).fence(&self.cluster).await?,
+        }
+        self.cluster.catch_up().await
+    }
+
+    async fn keep_totals(self: &Arc<Self>) -> Infallible {
+        let mut changes = self.cluster.manifest();
+        loop {
+            changes.mark_unchanged();
+            let added =
+                self.aside(|this| this.totals.lock().follow(&this.pin(), &this.folder)).await;
+            drop(timeout(if added.is_ok() { IDLE } else { RETRY }, changes.changed()).await);
+        }
+    }
+
+    async fn keep_saving(self: &Arc<Self>) -> Infallible {
+        loop {
+            self.save().await;
+            sleep(SAVE_INTERVAL).await;
+        }
+    }
+
+    /// Keeps a copy of the manifest for a restore, if this server has its files. Call it before the server stops.
+    pub async fn save(self: &Arc<Self>) {
+        // The newest files may be on their way.
+        let (manifest, is_whole) = (self.pin(), self.is_whole());
+        let are_here = async {
+            while manifest.wanted(&self.folder.held()).next().is_some() {
+                sleep(RETRY / 10).await;
+            }
+        };
+        if !is_whole || manifest.awaits_import() || timeout(IDLE, are_here).await.is_err() {
+            return;
+        }
+        self.aside(move |this| {
+            let mut saved = this.saved.lock();
+            if saved.as_ref() != Some(&manifest) && this.folder.save(&manifest).is_ok() {
+                *saved = Some(manifest);
+                this.remove_imported();
+            }
+        })
+        .await;
     }
 
     /// Its disk may be empty, old or damaged, and nothing but reading it all would tell.
     async fn arrive(self: &Arc<Self>) {
-        while self.cluster.fence().await.is_err() {
-            sleep(RETRY).await;
-        }
         for file in self.folder.held() {
             while self.aside(move |this| this.folder.load(file)).await.is_err() {
                 sleep(RETRY).await;

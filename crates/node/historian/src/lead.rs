@@ -1,21 +1,38 @@
 //! What the leader does: it seals and keeps up, and brings each draft to a majority and into the log.
 
-use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures::future::join_all;
+
+use tailbound_feed::Up;
 use tailbound_history::{Chore, Draft, File, Manifest, Outcome, Sealer};
 use tailbound_model::HostName;
-use tailbound_transport::clock;
+use tailbound_transport::{clock, decode_frame};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::{Cluster, Historian, RETRY, follow::batches, peers::Peer};
+use crate::{Cluster, Historian, Intake, RETRY, follow::batches, peers::Peer};
 
 const SEAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A leader whose own disk takes no files for so long asks another to lead, since upkeep reads them.
+const TROUBLE_BORNE: Duration = Duration::from_secs(5);
+
+/// Tells the intake when a term as leader is over.
+struct Counting<'a>(&'a Intake);
+
+impl Drop for Counting<'_> {
+    fn drop(&mut self) {
+        self.0.stop_counting();
+    }
+}
 
 type Offer = Arc<[(File, Bytes)]>;
 /// A server, and the files of an offer that it has synced.
@@ -38,10 +55,37 @@ impl Couriers {
 impl<C: Cluster> Historian<C> {
     /// Call it once this server leads in `term` and has applied all of the earlier terms, and drop it when that ends.
     pub async fn lead(self: &Arc<Self>, term: u64) -> Infallible {
+        let _counting = Counting(&self.intake);
         tokio::select! {
             never = self.keep_sealing(term) => never,
             never = self.keep_up(term) => never,
+            never = self.step_aside_when_full() => never,
         }
+    }
+
+    /// It stays if the others' disks are no better, which shows in that nothing is committed.
+    async fn step_aside_when_full(&self) -> Infallible {
+        loop {
+            let had_trouble = self.folder.trouble().is_some();
+            sleep(TROUBLE_BORNE).await;
+            let lacks_files = self.pin().wanted(&self.folder.held()).next().is_some();
+            if had_trouble && self.folder.trouble().is_some() && lacks_files {
+                tracing::warn!(
+                    "this server cannot write the latency history; asking another to lead"
+                );
+                self.cluster.hand_over().await;
+            }
+        }
+    }
+
+    /// The least of the configured size and what a majority's disks can take.
+    fn max_bytes(&self) -> u64 {
+        let (limits, members) = (self.limits.lock().clone(), self.cluster.members());
+        let limit = |name: &HostName| limits.get(name).copied().unwrap_or(u64::MAX);
+        let mut all = Vec::from_iter(members.iter().map(limit));
+        all.sort_unstable();
+        all.get(all.len().saturating_sub(1) / 2)
+            .map_or(self.max_bytes, |most| self.max_bytes.min(*most))
     }
 
     async fn carry(
@@ -53,10 +97,14 @@ impl<C: Cluster> Historian<C> {
         loop {
             let files = offers.borrow_and_update().clone();
             let names = files.iter().map(|(file, _)| *file).collect();
-            let result = match peer.name == self.name {
-                true => self.aside(move |this| this.folder.store(&files)).await,
+            let answer = match peer.name == self.name {
+                true => Ok(self.store(files).await),
                 false => peer.store(&self.cluster, &files).await,
             };
+            let result = answer.and_then(|(result, limit)| {
+                self.limits.lock().insert(peer.name.clone(), limit);
+                result
+            });
             let is_over = match result {
                 Ok(()) => {
                     stored.send((peer.name.clone(), names)).is_err()
@@ -141,10 +189,10 @@ impl<C: Cluster> Historian<C> {
             let (mut counted, mut due) = (committed, Instant::now());
             loop {
                 (sealer, counted) = self.count_until(due, sealer, counted).await;
-                while self.pin().is_full(self.max_bytes) {
+                while self.pin().is_full(self.max_bytes()) {
                     sleep(RETRY).await;
                 }
-                due = Instant::now() + SEAL_INTERVAL;
+                due = Instant::now() + self.cluster.until_seal();
                 let draft;
                 (draft, sealer) =
                     self.aside(move |this| (this.cluster.seal(&mut sealer), sealer)).await;
@@ -180,10 +228,11 @@ impl<C: Cluster> Historian<C> {
     ) -> (Sealer, u64) {
         loop {
             let counting = self.aside(move |this| {
-                let take = |number| this.inbox.lock().next(clock::now(), number);
-                while let Some((encoded, after)) = take(next).filter(|_| sealer.has_room()) {
+                while let Some((encoded, after)) =
+                    this.intake.next(next).filter(|_| sealer.has_room())
+                {
                     next = after;
-                    if let Ok(bundle) = tailbound_codec::decode(&encoded) {
+                    if let Some(bundle) = decode_frame(&encoded).ok().and_then(Up::into_bundle) {
                         sealer.handle_bundle(clock::now(), bundle);
                     }
                     if Instant::now() > due + SEAL_INTERVAL {
@@ -197,7 +246,7 @@ impl<C: Cluster> Historian<C> {
                 return (sealer, next);
             }
             tokio::select! {
-                () = self.has_bundles.notified() => {}
+                () = self.intake.filled.notified() => {}
                 () = sleep_until(due) => {}
             }
         }
@@ -210,14 +259,15 @@ impl<C: Cluster> Historian<C> {
             changes.mark_unchanged();
             let manifest = self.pin();
             let chore = match self.find_lost(&manifest, &mut peers).await {
-                Some(file) => {
+                Some(files) => {
                     tracing::warn!(
-                        "no server has the history's file {file}; coverage will show what it held"
+                        "no server has {} of the history's files; coverage will show what they held",
+                        files.len()
                     );
-                    Some(Chore::lose(file))
+                    Some(Chore::lose(files))
                 }
                 None if manifest.awaits_import() => None,
-                None => manifest.next_chore(self.max_bytes),
+                None => manifest.next_chore(self.max_bytes()),
             };
             let Some(chore) = chore else {
                 drop((manifest, timeout(SEAL_INTERVAL, changes.changed()).await));
@@ -244,30 +294,35 @@ impl<C: Cluster> Historian<C> {
     async fn drop_is_due(&self) {
         loop {
             sleep(SEAL_INTERVAL).await;
-            if self.pin().next_chore(self.max_bytes).is_some_and(|chore| chore.only_drops()) {
+            if self.pin().next_chore(self.max_bytes()).is_some_and(|chore| chore.only_drops()) {
                 return;
             }
         }
     }
 
-    /// A file that this server lacks, and of which every other says the same. Silence does not count.
+    /// Files that this server lacks, and of which every other says the same. Silence does not count.
     async fn find_lost(
         self: &Arc<Self>,
         manifest: &Manifest,
         peers: &mut Vec<Peer>,
-    ) -> Option<File> {
+    ) -> Option<Vec<File>> {
         let wanted = Vec::from_iter(manifest.wanted(&self.folder.held()));
         let batch = batches(&wanted).next()?;
         // A peer that has one of them sends it, so wait for the copy that is probably under way.
         sleep(RETRY).await;
         let held = self.folder.held();
-        let file = *batch.iter().find(|file| !held.contains(file))?;
+        let mut lost = Vec::from_iter(batch.iter().copied().filter(|file| !held.contains(file)));
+        lost.first()?;
         self.update(peers);
-        let asked = peers.iter_mut().map(async |peer| peer.fetch(&self.cluster, &[file]).await);
-        let all_lack =
-            join_all(asked).await.into_iter().all(|copies| copies.is_ok_and(|it| it.is_empty()));
-        let own = self.aside(move |this| this.folder.load(file)).await;
-        let is_named = self.pin().files().any(|it| it == file);
-        (all_lack && is_named && matches!(own, Ok(None))).then_some(file)
+        for peer in peers {
+            let copies = peer.fetch(&self.cluster, &lost).await.ok()?;
+            lost.retain(|file| copies.iter().all(|(copied, _)| copied != file));
+        }
+        let checking = self.aside(move |this| {
+            let named = BTreeSet::from_iter(this.pin().files());
+            lost.retain(|file| named.contains(file) && matches!(this.folder.load(*file), Ok(None)));
+            lost
+        });
+        Some(checking.await).filter(|lost| !lost.is_empty())
     }
 }

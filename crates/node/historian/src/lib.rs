@@ -1,4 +1,4 @@
-//! Runs `tailbound-history` on one server. No server starts it yet; see `journal/agreed-history.md`.
+//! Runs `tailbound-history` on one server.
 //!
 //! Every server runs [`Historian::follow`], which copies and deletes files, and [`Historian::serve`] for each peer that
 //! dials it. The leader also runs [`Historian::lead`]. All that touches the disk or merges runs on threads of its own.
@@ -6,31 +6,31 @@
 mod folder;
 mod follow;
 mod import;
+mod intake;
 mod lead;
 mod peers;
+mod room;
 
 use std::{
+    collections::{BTreeMap, HashMap},
     io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, Weak},
     time::Duration,
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use tailbound_archive::Archive;
-use tailbound_history::{Change, Draft, Inbox, Manifest, Receipt, Sealer, Unreadable};
+use tailbound_feed::{Cell, Receipt};
+use tailbound_history::{Change, Draft, Manifest, Sealer, Totals, Unreadable};
 use tailbound_model::{HostName, JobId};
-use tailbound_transport::{Connection, clock};
+use tailbound_transport::Connection;
 use tokio::{
-    sync::{Notify, watch},
+    sync::watch,
     time::{Instant, sleep, timeout_at},
 };
 
-pub use self::folder::Folder;
+pub use self::{folder::Folder, intake::Intake};
 
-/// Some 15 s of the largest cell's bundles, which outlasts an election.
-const INBOX_BYTES: usize = 256 << 20;
 /// The pause before anything that has failed is tried again.
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -40,8 +40,14 @@ pub trait Cluster: Send + Sync + 'static {
     fn manifest(&self) -> watch::Receiver<Arc<Manifest>>;
     /// Commits a change, if this server leads in `term`. A stale one is committed too, and does nothing.
     fn propose(&self, term: u64, change: &Change) -> impl Future<Output = io::Result<()>> + Send;
-    /// Has the leader commit [`Change::fence`], and returns once this server has applied that.
-    fn fence(&self) -> impl Future<Output = io::Result<()>> + Send;
+    /// The leader as last heard, and its term.
+    fn leader(&self) -> Option<(HostName, u64)>;
+    /// Returns once this server has applied all that was committed before the call.
+    fn catch_up(&self) -> impl Future<Output = io::Result<()>> + Send;
+    /// Asks another server to lead.
+    fn hand_over(&self) -> impl Future<Output = ()> + Send;
+    /// The wait for the next seal, which should come just after hosts' deltas do.
+    fn until_seal(&self) -> Duration;
     /// Every server, this one included.
     fn members(&self) -> Vec<HostName>;
     /// The voters. There are two sets while the membership changes.
@@ -51,7 +57,7 @@ pub trait Cluster: Send + Sync + 'static {
     /// Gives the sealer the ledger's services, and calls [`Sealer::seal`] with fleet time and the ledger's lives.
     fn seal(&self, sealer: &mut Sealer) -> Option<Draft>;
     /// For each job, a second from which each of its tasks has run. Only an import asks.
-    fn started(&self) -> std::collections::BTreeMap<JobId, Vec<u64>>;
+    fn started(&self) -> BTreeMap<JobId, Vec<u64>>;
     /// Sends each to its host.
     fn send(&self, receipts: Vec<Receipt>);
 }
@@ -62,36 +68,54 @@ pub struct Historian<C> {
     cluster: C,
     name: HostName,
     folder: Folder,
-    /// What a release before this one stored.
-    old: Archive,
+    /// The server's data folder, which may have what an earlier release stored. It is locked while that is open.
+    data: Mutex<PathBuf>,
     max_bytes: u64,
-    inbox: Mutex<Inbox>,
-    has_bundles: Notify,
+    /// What each server last said that its disk can take.
+    limits: Mutex<HashMap<HostName, u64>>,
+    intake: Arc<Intake>,
+    totals: Mutex<Totals>,
+    /// The manifest that the folder has a copy of, whose files must stay.
+    saved: Mutex<Option<Arc<Manifest>>>,
     /// The manifests that readers still use, whose files must stay.
     pinned: Mutex<Vec<Weak<Manifest>>>,
     is_whole: watch::Sender<bool>,
 }
 
 impl<C: Cluster> Historian<C> {
-    /// The history of the server `name`, which keeps about `max_bytes` in the folder `history` of its `data` folder.
-    pub fn open(cluster: C, name: HostName, data: &Path, max_bytes: u64) -> io::Result<Arc<Self>> {
-        Ok(Arc::new(Self {
+    /// The history of the server `name`, which keeps about `max_bytes` in the `folder` that is in its `data` folder.
+    pub fn new(
+        cluster: C,
+        name: HostName,
+        (data, folder): (&Path, Folder),
+        intake: Arc<Intake>,
+        max_bytes: u64,
+    ) -> Arc<Self> {
+        let (limits, totals, saved, pinned, is_whole) = Default::default();
+        let data = Mutex::new(data.into());
+        Arc::new(Self {
             cluster,
             name,
-            folder: Folder::open(data.join("history"))?,
-            old: Archive::new(data, u64::MAX),
+            folder,
+            data,
             max_bytes,
-            inbox: Mutex::new(Inbox::new(INBOX_BYTES)),
-            has_bundles: Notify::new(),
-            pinned: Mutex::default(),
-            is_whole: watch::Sender::new(false),
-        }))
+            limits,
+            intake,
+            totals,
+            saved,
+            pinned,
+            is_whole,
+        })
     }
 
-    /// Takes an encoded bundle from a relay. It never waits.
-    pub fn handle_bundle(&self, bundle: Bytes) {
-        self.inbox.lock().push(clock::now(), bundle);
-        self.has_bundles.notify_one();
+    /// What it was given of the rest of the server.
+    pub fn cluster(&self) -> &C {
+        &self.cluster
+    }
+
+    /// Each job's requests since this server started.
+    pub fn totals(&self) -> Vec<(JobId, Cell)> {
+        self.totals.lock().cells()
     }
 
     /// Its files.
@@ -105,7 +129,7 @@ impl<C: Cluster> Historian<C> {
     }
 
     /// The latest manifest. Its files stay for as long as it is held.
-    fn pin(&self) -> Arc<Manifest> {
+    pub fn pin(&self) -> Arc<Manifest> {
         let mut pinned = self.pinned.lock();
         let manifest = self.cluster.manifest().borrow().clone();
         if !pinned.iter().any(|it| it.as_ptr() == Arc::as_ptr(&manifest)) {
@@ -128,19 +152,42 @@ impl<C: Cluster> Historian<C> {
                 Err(error) => self.give_up_on(error).await,
             };
             if matches!(error, Unreadable::Newer(_))
-                || timeout_at(deadline, sleep(RETRY)).await.is_err()
+                || timeout_at(deadline, sleep(RETRY / 5)).await.is_err()
             {
                 return Err(error);
             }
         }
     }
 
-    /// Deletes a file that is damaged, so that it is copied again.
-    async fn give_up_on(self: &Arc<Self>, error: Unreadable) -> Unreadable {
+    /// As [`Historian::read`], on this thread. If its `patience` runs out, it answers from the files that it has.
+    pub fn read_what_is_here<T>(
+        &self,
+        patience: Duration,
+        answer: impl Fn(&Manifest, &Folder) -> Result<T, Unreadable>,
+    ) -> Result<T, Unreadable> {
+        let (manifest, deadline) = (self.pin(), Instant::now() + patience);
+        loop {
+            match answer(&manifest, &self.folder) {
+                Ok(answer) => return Ok(answer),
+                Err(error) => self.remove_if_damaged(error),
+            }
+            if Instant::now() >= deadline || self.folder.trouble().is_some() {
+                return answer(&manifest.within(&self.folder.held()), &self.folder);
+            }
+            std::thread::sleep(RETRY / 10);
+        }
+    }
+
+    fn remove_if_damaged(&self, error: Unreadable) {
         if let Unreadable::Damaged(file) = error {
             tracing::warn!("{error}, and will be copied from a peer");
-            self.aside(move |this| this.folder.remove(&[file])).await;
+            self.folder.remove(&[file]);
         }
+    }
+
+    /// Deletes a file that is damaged, so that it is copied again.
+    async fn give_up_on(self: &Arc<Self>, error: Unreadable) -> Unreadable {
+        self.aside(move |this| this.remove_if_damaged(error)).await;
         error
     }
 

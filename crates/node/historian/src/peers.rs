@@ -4,10 +4,10 @@ use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tailbound_history::File;
+use tailbound_history::{Change, Exported, File};
 use tailbound_model::HostName;
 use tailbound_transport::Connection;
-use tokio::time::timeout;
+use tokio::{sync::mpsc, time::timeout};
 
 use crate::{Cluster, Historian};
 
@@ -15,13 +15,21 @@ use crate::{Cluster, Historian};
 const PIECE_BYTES: usize = 1 << 20;
 /// The longest wait for one piece, or for a busy disk.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Before an hour of an old history is sent, all of its minutes are read.
+const EXPORT_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    /// The contents follow. The answer is whether they are synced.
+    /// The contents follow. The answer is whether they are synced, and the most that the disk can take.
     Store(Vec<File>),
     /// For each, the answer is whether the server has it, and then its content.
     Fetch(Vec<File>),
+    /// The answer is whether a fence is committed.
+    Fence,
+    /// The answer is the weight of the history that an earlier release left on the server, if it can be read now.
+    Weigh,
+    /// The answers are the pieces of that history.
+    Export,
 }
 
 async fn send(to: &mut Connection, message: &impl Serialize) -> io::Result<()> {
@@ -74,15 +82,37 @@ impl Peer {
         &mut self,
         cluster: &impl Cluster,
         files: &[(File, Bytes)],
-    ) -> io::Result<()> {
+    ) -> io::Result<(io::Result<()>, u64)> {
         let request = Request::Store(files.iter().map(|(file, _)| *file).collect());
         let mut connection = self.ask(cluster, request).await?;
         for (_, content) in files {
             send_content(&mut connection, content).await?;
         }
-        let answer: Result<(), String> = recv(&mut connection).await?;
+        let (answer, limit): (Result<(), String>, u64) = recv(&mut connection).await?;
         self.idle = Some(connection);
-        answer.map_err(io::Error::other)
+        Ok((answer.map_err(io::Error::other), limit))
+    }
+
+    pub async fn fence(&mut self, cluster: &impl Cluster) -> io::Result<()> {
+        let is_committed: bool = recv(&mut self.ask(cluster, Request::Fence).await?).await?;
+        is_committed.then_some(()).ok_or_else(|| io::Error::other("it does not lead"))
+    }
+
+    pub async fn weigh(&mut self, cluster: &impl Cluster) -> io::Result<Option<u64>> {
+        // A file that was not closed is repaired first, however long that takes.
+        self.ask(cluster, Request::Weigh).await?.recv().await
+    }
+
+    pub async fn export(
+        &mut self,
+        cluster: &impl Cluster,
+        pieces: mpsc::Sender<Exported>,
+    ) -> io::Result<()> {
+        let mut connection = self.ask(cluster, Request::Export).await?;
+        while let Some(piece) = timeout(EXPORT_PATIENCE, connection.recv()).await?? {
+            pieces.send(piece).await.map_err(|_| io::ErrorKind::Interrupted)?;
+        }
+        Ok(())
     }
 
     /// Those of the files that it has. It surely has no sound copy of the others.
@@ -104,6 +134,14 @@ impl Peer {
 }
 
 impl<C: Cluster> Historian<C> {
+    /// Returns whether the files are synced, and the most that the disk can take.
+    pub(crate) async fn store(
+        self: &Arc<Self>,
+        files: Arc<[(File, Bytes)]>,
+    ) -> (io::Result<()>, u64) {
+        self.aside(move |this| (this.folder.store(&files), this.folder.limit())).await
+    }
+
     /// Answers a server that has dialled this one, until it hangs up.
     pub async fn serve(
         self: &Arc<Self>,
@@ -116,8 +154,25 @@ impl<C: Cluster> Historian<C> {
                     for file in names {
                         files.push(recv_content(&mut peer, file).await?);
                     }
-                    let stored = self.aside(move |this| this.folder.store(&files)).await;
-                    send(&mut peer, &stored.map_err(|error| error.to_string())).await?;
+                    let (stored, limit) = self.store(files.into()).await;
+                    send(&mut peer, &(stored.map_err(|error| error.to_string()), limit)).await?;
+                }
+                Request::Fence => {
+                    let term = self.cluster.leader().map_or(0, |(_, term)| term);
+                    send(&mut peer, &self.cluster.propose(term, &Change::fence()).await.is_ok())
+                        .await?;
+                }
+                Request::Weigh => send(&mut peer, &self.weigh().await).await?,
+                Request::Export => {
+                    let (pieces, mut exported) = mpsc::channel(1);
+                    let sending = async {
+                        while let Some(piece) = exported.recv().await {
+                            timeout(EXPORT_PATIENCE, peer.send(&Some(piece))).await??;
+                        }
+                        Ok(())
+                    };
+                    tokio::try_join!(self.export(pieces), sending)?;
+                    send(&mut peer, &None::<Exported>).await?;
                 }
                 Request::Fetch(names) => {
                     for file in names {

@@ -3,17 +3,18 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tailbound_archive::Archive;
 use tailbound_consensus::{Config, Consensus, Hold, Source, forks_kept_in};
 use tailbound_hierarchy::{Hub, HubEvents};
+use tailbound_historian::{Historian, Intake};
+use tailbound_model::UnixMillis;
 use tailbound_transport::{Authority, Listener, clock, daemon, enrol, https, vital};
 use tokio::{runtime::Handle, task::JoinSet, time::sleep};
 
 use crate::{
     credentials::AuthorityCopy,
-    epochs, erasure, expected,
+    epochs, erasure,
     folder::Folder,
-    host_usage,
+    history, host_usage,
     http::{self, Capacity, Forwarder},
     lanes, measurements,
     options::{Options, Port, Ports},
@@ -63,6 +64,7 @@ pub async fn run(options: Options, feed: &Handle, fleet: &Handle) -> Result<Endi
         identity: identity.clone(),
         init: folder.is_initialising(),
     };
+    let is_new = folder.is_initialising();
     let consensus = Consensus::start(config).await?;
     if folder.is_initialising() {
         folder.finish_initialising(&consensus).await?;
@@ -84,18 +86,34 @@ pub async fn run(options: Options, feed: &Handle, fleet: &Handle) -> Result<Endi
         );
     }
     identity.revoke(applied.revoked_since(&Default::default()));
+    let files = tailbound_historian::Folder::open(folder.dir.path())
+        .context("opening the latency history")?;
+    let (intake, logged) =
+        (Arc::<Intake>::default(), consensus.applied().borrow().state.0.ledger().stamp().wall);
+    // The log may not have been replayed yet.
+    let sealed = files.saved().ok().flatten().map_or(0, |it| it.settled_until());
+    let recorded = Some(logged.max(UnixMillis(sealed * 1000))).filter(|it| it.0 > 0 && !is_new);
     let (hub, events) = {
         let _on_feed = feed.enter();
         let listener = Listener::bind(ports.feed.bind, &identity, Hub::CALLERS)
             .with_context(|| busy("--feed", &ports.feed))?;
-        // The rest is for the file's index, its partly filled pages and those that await reuse.
-        let archive = Archive::new(folder.dir.path(), options.history_size.0 / 8 * 7);
-        Hub::start(identity.clone(), listener, archive)
+        Hub::start(identity.clone(), listener, intake.clone(), recorded)
     };
     let (admission, submissions) = lanes::queue();
-    let replica = Arc::new(Replica {
+    let (forwarder, name) = (Forwarder::new(&identity)?, identity.name().clone());
+    // The rest is for the last few seconds' files that await deletion, and those that are not committed yet.
+    let (place, max_bytes) =
+        ((options.node.data_dir.as_path(), files), options.history_size.0 / 8 * 7);
+    let replica = Arc::new_cyclic(|replica| Replica {
+        history: Historian::new(
+            history::Seat::new(replica.clone()),
+            name,
+            place,
+            intake,
+            max_bytes,
+        ),
         me,
-        forwarder: Forwarder::new(&identity)?,
+        forwarder,
         identity,
         folder,
         consensus,
@@ -132,7 +150,7 @@ async fn serve_to_the_end(
     if !matches!(result, Ok(Ending::Removed)) {
         api.abort_all();
     }
-    tokio::join!(replica.consensus.shutdown(), replica.hub.flush());
+    tokio::join!(replica.consensus.shutdown(), replica.history.save());
     match result {
         Ok(Ending::Outranked(epoch)) => epochs::begin_after(replica, epoch)?,
         // It stays, to tell the cluster and its operator.
@@ -157,7 +175,7 @@ async fn serve(
     parts.spawn_on(measurements::follow(replica.clone(), events.digests, events.calls), fleet);
     parts.spawn_on(publisher::run(replica.clone()), fleet);
     parts.spawn_on(crate::callees::publish(replica.clone()), fleet);
-    parts.spawn_on(expected::follow(replica.clone()), fleet);
+    parts.spawn_on(history::run(replica.clone(), events.peers), fleet);
     parts.spawn(crate::witnesses::inquire(replica.clone()));
     parts.spawn(revocations::record(replica.clone()));
     parts.spawn(revocations::bring_back(replica.clone()));

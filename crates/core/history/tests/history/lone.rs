@@ -2,10 +2,10 @@
 
 use std::{ops::Range, time::Duration};
 
-use tailbound_feed::{ALL_BATCH, Attempts, Bundle, Cell, Window, WindowQuery, called};
-use tailbound_history::{
-    Change, Chore, Draft, Life, Manifest, Outbox, Outcome, Sealer, Stale, Unreadable,
+use tailbound_feed::{
+    ALL_BATCH, Allowance, Attempts, Bundle, Cell, Outbox, Window, WindowQuery, called,
 };
+use tailbound_history::{Change, Chore, Draft, Life, Manifest, Outcome, Sealer, Stale, Unreadable};
 use tailbound_model::{HostName, Incarnation, JobId, JobKey, Mono, Promise};
 
 use crate::{
@@ -42,6 +42,10 @@ struct Lone {
     resent: Vec<Bundle>,
     /// The job's name, while the ledger has it.
     service: Option<JobKey>,
+}
+
+fn due(outbox: &mut Outbox) -> impl Iterator<Item = Bundle> + use<> {
+    outbox.poll(Mono(0), &mut Allowance::default()).into_iter().map(|(_, bundle)| bundle)
 }
 
 impl Lone {
@@ -98,7 +102,8 @@ impl Lone {
         };
         for receipt in receipts {
             let host = self.hosts.iter_mut().find(|host| host.name == receipt.host).unwrap();
-            self.resent.extend(host.outbox.handle_receipt(&receipt).into_iter().map(|it| it.1));
+            host.outbox.handle_receipt(receipt.heard, &receipt.done);
+            self.resent.extend(due(&mut host.outbox));
         }
         while let Some(chore) = self.manifest.next_chore(self.max_bytes) {
             self.commit(chore.draft(1, &self.manifest, &self.disk).unwrap());
@@ -122,8 +127,8 @@ impl Lone {
                 bundle
                     .cells
                     .insert((self.second - 1, ALL_BATCH), Cell { attempts, ..Cell::default() });
-                let bundle = host.outbox.push(self.now, bundle);
-                self.resent.extend((!host.is_cut_off).then_some(bundle));
+                host.outbox.push(self.now, bundle, None);
+                self.resent.extend(due(&mut host.outbox).filter(|_| !host.is_cut_off));
             }
             for bundle in std::mem::take(&mut self.resent) {
                 self.sealer.handle_bundle(self.now, bundle);
@@ -150,7 +155,7 @@ impl Lone {
     }
 
     fn windows(&self, seconds: Range<u64>, step: u64) -> Vec<Window> {
-        self.manifest.windows(&WindowQuery::requests(JOB, seconds, step), &self.disk).unwrap()
+        self.manifest.windows((&WindowQuery::requests(JOB, seconds, step), 0), &self.disk).unwrap()
     }
 
     /// The different lengths, counts and coverages of those windows.
@@ -216,10 +221,9 @@ fn seconds_become_minutes_and_hours_by_the_time_that_has_passed_and_keep_their_c
         assert_eq!(windows.last().unwrap().seconds, length);
         assert_eq!(windows.iter().map(|it| it.sketch.count()).sum::<u64>(), 180 * 2 * REQUESTS);
         assert_eq!(windows.iter().map(|it| it.verdicts.bad_seconds()).sum::<u64>(), 5);
-        let mut totals = Vec::new();
-        lone.manifest
-            .totals(0..u64::MAX, &lone.disk, |job, all| totals.push((job, all.sketch.count())))
-            .unwrap();
+        let all = lone.manifest.excerpt(0..u64::MAX, None, &lone.disk).unwrap().0;
+        let totals =
+            Vec::from_iter(all.iter().map(|(job, it)| (*job, it.series.requests().count())));
         assert_eq!(totals, [(ALL_BATCH, 0), (JOB, 180 * 2 * REQUESTS)]);
     }
     lone.idle(2 * DAY);
@@ -245,13 +249,13 @@ fn an_account_has_a_stopped_service_by_its_name_and_none_of_another_job_with_its
     for only in ["", "web"] {
         assert_eq!(
             read(&lone, only),
-            (EPOCH + 7..EPOCH + 107, 200, vec![("web".into(), 200 * REQUESTS)])
+            (EPOCH + 7..EPOCH + 109, 206, vec![("web".into(), 204 * REQUESTS)])
         );
     }
     assert_eq!(read(&lone, "other").2, []);
     lone.service = "other".parse().ok();
     lone.run(14);
-    assert_eq!(read(&lone, "").2, [("other".into(), 20 * REQUESTS)]);
+    assert_eq!(read(&lone, "").2, [("other".into(), 24 * REQUESTS)]);
 }
 
 #[test]
@@ -265,7 +269,8 @@ fn a_second_is_unreachable_unless_it_had_requests_or_its_callers_were_answered()
         let cell = Cell { series: requests(is_answered.into(), 3), ..Cell::default() };
         calls.cells.insert((lone.second, called(JOB)), cell);
         lone.run(1);
-        lone.sealer.handle_bundle(lone.now, router.push(lone.now, calls));
+        router.push(lone.now, calls, None);
+        lone.sealer.handle_bundle(lone.now, due(&mut router).next().unwrap());
     }
     // Once from the seconds, and once from their rollup.
     for _ in 0..2 {
@@ -329,7 +334,7 @@ fn no_damaged_bit_reaches_an_answer() {
         for at in 0..file.bytes as usize {
             lone.disk = sound.clone();
             lone.disk.damage(file, at);
-            let read = lone.manifest.windows(&query, &lone.disk).err();
+            let read = lone.manifest.windows((&query, 0), &lone.disk).err();
             let opened = Sealer::open((lone.now, 1), &lone.manifest, &lone.disk).err();
             assert_eq!(read.or(opened), Some(Unreadable::Damaged(file)), "byte {at}");
         }
@@ -351,7 +356,7 @@ fn the_loss_of_any_file_on_all_servers_shows_as_coverage_and_counts_nothing_twic
         // The hosts never hear that the last deltas were counted.
         lone.run_sealing(5, 60);
         let held = lone.disk.clone();
-        lone.commit(Chore::lose(file).draft(1, &lone.manifest, &Disk::default()).unwrap());
+        lone.commit(Chore::lose(vec![file]).draft(1, &lone.manifest, &Disk::default()).unwrap());
         assert!(lone.manifest.files().all(|it| it != file && held.0.contains_key(&it)));
         lone.disk.0.remove(&file);
         lone.reopen();

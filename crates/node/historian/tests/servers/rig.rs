@@ -13,9 +13,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tailbound_feed::{Bundle, Cell, Contributor, Window, WindowQuery};
-use tailbound_historian::{Cluster, Historian};
-use tailbound_history::{Change, Draft, Life, Manifest, Outbox, Receipt, Sealer};
+use tailbound_feed::{
+    Allowance, Bundle, Cell, Contributor, Outbox, Receipt, Up, Window, WindowQuery,
+};
+use tailbound_historian::{Cluster, Folder, Historian, Intake};
+use tailbound_history::{Change, Draft, Life, Manifest, Sealer};
 use tailbound_model::{HostName, Incarnation, JobId};
 use tailbound_sketch::{Recorder, Series};
 use tailbound_transport::{
@@ -47,7 +49,7 @@ fn name(index: usize) -> HostName {
 
 pub struct World {
     pub manifest: watch::Sender<Arc<Manifest>>,
-    term: AtomicU64,
+    leader: Mutex<Option<(HostName, u64)>>,
     pub second: AtomicU64,
     addresses: Mutex<HashMap<HostName, SocketAddr>>,
     servers: usize,
@@ -60,6 +62,11 @@ pub struct World {
 pub struct Seat(Arc<World>, Identity);
 
 impl World {
+    fn due(&self) -> Vec<Bundle> {
+        let due = self.outbox.lock().poll(clock::now(), &mut Allowance::default());
+        due.into_iter().map(|(_, bundle)| bundle).collect()
+    }
+
     fn commit(&self, change: &Change) {
         self.manifest.send_modify(|manifest| {
             let mut next = Manifest::clone(manifest);
@@ -75,13 +82,22 @@ impl Cluster for Seat {
     }
 
     async fn propose(&self, term: u64, change: &Change) -> io::Result<()> {
-        let leads = term == self.0.term.load(Relaxed);
+        let leads = self.leader() == Some((self.1.name().clone(), term));
         leads.then(|| self.0.commit(change)).ok_or(io::ErrorKind::Other.into())
     }
 
-    async fn fence(&self) -> io::Result<()> {
-        self.0.commit(&Change::fence());
+    fn leader(&self) -> Option<(HostName, u64)> {
+        self.0.leader.lock().clone()
+    }
+
+    async fn catch_up(&self) -> io::Result<()> {
         Ok(())
+    }
+
+    async fn hand_over(&self) {}
+
+    fn until_seal(&self) -> Duration {
+        Duration::from_millis(200)
     }
 
     fn members(&self) -> Vec<HostName> {
@@ -109,14 +125,15 @@ impl Cluster for Seat {
 
     fn send(&self, receipts: Vec<Receipt>) {
         for receipt in receipts.iter().filter(|it| it.host == self.0.host.0) {
-            let lost = self.0.outbox.lock().handle_receipt(receipt);
-            self.0.resent.lock().extend(lost.into_iter().map(|(_, bundle)| bundle));
+            self.0.outbox.lock().handle_receipt(receipt.heard, &receipt.done);
+            self.0.resent.lock().extend(self.0.due());
         }
     }
 }
 
 pub struct Server {
     pub folder: TempDir,
+    intake: Arc<Intake>,
     running: Option<(Arc<Historian<Seat>>, JoinSet<()>)>,
 }
 
@@ -132,7 +149,7 @@ impl Rig {
     pub fn new(servers: usize, second: u64) -> Self {
         let world = World {
             manifest: watch::Sender::default(),
-            term: AtomicU64::new(0),
+            leader: Mutex::default(),
             second: AtomicU64::new(second),
             addresses: Mutex::default(),
             servers,
@@ -140,8 +157,11 @@ impl Rig {
             outbox: Mutex::new(Outbox::new(Incarnation(7), 16 << 20)),
             resent: Mutex::default(),
         };
-        let servers =
-            (0..servers).map(|_| Server { folder: tempfile::tempdir().unwrap(), running: None });
+        let servers = (0..servers).map(|_| Server {
+            folder: tempfile::tempdir().unwrap(),
+            intake: Arc::default(),
+            running: None,
+        });
         Self {
             world: Arc::new(world),
             servers: servers.collect(),
@@ -161,7 +181,15 @@ impl Rig {
         self.world.addresses.lock().insert(name(index), listener.local_addr());
         let (seat, folder) =
             (Seat(self.world.clone(), identity), self.servers[index].folder.path());
-        let historian = Historian::open(seat, name(index), folder, u64::MAX).unwrap();
+        let intake = Arc::<Intake>::default();
+        let historian = Historian::new(
+            seat,
+            name(index),
+            (folder, Folder::open(folder).unwrap()),
+            intake.clone(),
+            u64::MAX,
+        );
+        self.servers[index].intake = intake;
         let (mut tasks, follower, server) = (JoinSet::new(), historian.clone(), historian.clone());
         tasks.spawn(async move { match follower.follow().await {} });
         tasks.spawn(async move {
@@ -185,23 +213,25 @@ impl Rig {
 
     pub async fn elect(&mut self, index: usize) {
         self.depose().await;
-        let (leader, term) =
-            (self.historian(index).clone(), self.world.term.fetch_add(1, Relaxed) + 1);
+        let (leader, term) = (
+            self.historian(index).clone(),
+            self.world.leader.lock().as_ref().map_or(1, |it| it.1 + 1),
+        );
+        *self.world.leader.lock() = Some((name(index), term));
         self.leading.spawn(async move { match leader.lead(term).await {} });
     }
 
     pub fn broadcast(&self, bundle: &Bundle) {
-        let running = self.servers.iter().flat_map(|server| &server.running);
-        running.for_each(|(it, _)| it.handle_bundle(tailbound_codec::encode(bundle).into()));
+        let frame = tailbound_codec::encode(&Up::Bundle(bundle.clone()));
+        self.servers.iter().for_each(|server| server.intake.push(frame.clone().into()));
     }
 
     /// So many seconds pass at once, and the host reports each. Returns them.
     pub fn report(&self, seconds: u64) -> Range<u64> {
         let first = self.world.second.load(Relaxed);
         for second in first..first + seconds {
-            let bundle =
-                self.world.outbox.lock().push(clock::now(), delta(&self.world.host.0, second));
-            self.broadcast(&bundle);
+            self.world.outbox.lock().push(clock::now(), delta(&self.world.host.0, second), None);
+            self.world.due().iter().for_each(|bundle| self.broadcast(bundle));
         }
         std::mem::take(&mut *self.world.resent.lock()).iter().for_each(|it| self.broadcast(it));
         self.world.second.store(first + seconds, Relaxed);
@@ -219,7 +249,7 @@ impl Rig {
     pub async fn windows(&self, index: usize, query: WindowQuery) -> Vec<Window> {
         let read = self
             .historian(index)
-            .read(Instant::now() + PATIENCE, move |it, files| it.windows(&query, files));
+            .read(Instant::now() + PATIENCE, move |it, files| it.windows((&query, 0), files));
         read.await.unwrap()
     }
 
@@ -253,6 +283,7 @@ pub fn delta(host: &HostName, second: u64) -> Bundle {
         closes: Some((second, vec![JOB])),
         bad: Vec::new(),
         vouches: Vec::new(),
+        holds: None,
     };
     Bundle { contributors: vec![name], cells: [((second, JOB), cell)].into(), ..Bundle::default() }
 }

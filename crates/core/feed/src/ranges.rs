@@ -52,17 +52,17 @@ impl Ranges {
     }
 
     /// Forgets the ranges that end before `number`.
-    pub(crate) fn forget_before(&mut self, number: u64) {
+    pub fn forget_before(&mut self, number: u64) {
         self.0.retain(|&(_, end)| end >= number);
     }
 
     /// Forgets its lowest ranges, to keep the `most`.
-    pub(crate) fn shrink_to(&mut self, most: usize) {
+    pub fn shrink_to(&mut self, most: usize) {
         self.0.drain(..self.0.len().saturating_sub(most));
     }
 
     /// Fills its narrowest gaps, to keep the `most` ranges.
-    pub(crate) fn widen_to(&mut self, most: usize) {
+    pub fn widen_to(&mut self, most: usize) {
         while self.0.len() > most
             && let Some(pair) = self.0.windows(2).min_by_key(|pair| pair[1].0 - pair[0].1)
         {
@@ -72,7 +72,7 @@ impl Ranges {
 }
 
 /// How many numbers two ranges share.
-pub(crate) fn overlap(a: &Range<u64>, b: &Range<u64>) -> u64 {
+pub fn overlap(a: &Range<u64>, b: &Range<u64>) -> u64 {
     a.end.min(b.end).saturating_sub(a.start.max(b.start))
 }
 

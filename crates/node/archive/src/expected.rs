@@ -1,36 +1,13 @@
 //! How many tasks a job must have had in seconds whose cells cannot say, so that a hole lowers coverage.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range};
 
-use serde::{Deserialize, Serialize};
-use tailbound_model::JobId;
-
-use super::rosters::Running;
-
-/// Seconds that a replica never settled, since it was stopped or paused, or that its disk lost.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Gap {
-    pub seconds: Range<u64>,
-    /// Each job's tasks when it began.
-    pub tasks: BTreeMap<JobId, u64>,
-}
-
-/// A gap's tasks by host, so that each host's word can correct its own.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct BeforeGap {
-    /// The first second of that gap.
-    pub start: u64,
-    pub listed: Arc<Running>,
-}
-
-pub(super) fn overlap(a: &Range<u64>, b: &Range<u64>) -> u64 {
-    a.end.min(b.end).saturating_sub(a.start.max(b.start))
-}
+use tailbound_feed::overlap;
 
 /// Lower bounds on one job's tasks.
 #[derive(Debug, Default)]
 pub(super) struct Expected {
-    /// From gaps, and for the seconds that are not settled yet.
+    /// From gaps.
     runs: Vec<(Range<u64>, u64)>,
     /// By the ledger: each second from which more tasks have run, and how many more.
     started: BTreeMap<u64, u64>,
@@ -81,12 +58,5 @@ impl Expected {
             overlap(&(*from..u64::MAX), seconds).saturating_mul(*tasks)
         };
         self.started.range(..seconds.end).map(each).fold(0, u64::saturating_add)
-    }
-
-    /// The seconds within `range` that a run covers.
-    pub fn seconds(&self, range: Range<u64>) -> impl Iterator<Item = u64> {
-        self.runs
-            .iter()
-            .flat_map(move |(run, _)| run.start.max(range.start)..run.end.min(range.end))
     }
 }
