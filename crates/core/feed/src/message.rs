@@ -92,7 +92,7 @@ pub enum Up {
     Host(HostName, Incarnation, FromHost),
     /// Sketches for every replica, which relays may merge.
     Bundle(Bundle),
-    /// What a host of release 0.5 resends to one replica, unmerged.
+    /// What is resent to one replica, unmerged, if that or the host is of release 0.5.
     Resent(Incarnation, Bundle),
     /// The answer to [`ToHost::Question`].
     Answer {

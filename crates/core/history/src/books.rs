@@ -184,14 +184,17 @@ impl Books {
         is_new
     }
 
-    /// The lives of the host's tasks and calls, unless it has reported all of the `stretches` whole.
+    /// The lives of the host's tasks and calls, unless it has reported all of the `stretches` whole, and closed the `newest` seconds.
     pub fn if_late(
         &self,
-        stretches: &[Range<u64>],
+        (stretches, newest): (&[Range<u64>], &Range<u64>),
         name: &HostName,
         lives: impl IntoIterator<Item = Life>,
     ) -> Vec<Life> {
-        if stretches.iter().all(|seconds| self.has_whole(name, seconds)) {
+        let starts = self.starts(name);
+        if stretches.iter().all(|seconds| starts.iter().any(|it| it.has_whole(seconds)))
+            && starts.iter().any(|it| it.closed.covers(newest.start.saturating_sub(1)..newest.end))
+        {
             return Vec::new();
         }
         let mut lives = Vec::from_iter(lives);
@@ -206,8 +209,27 @@ impl Books {
         lives
     }
 
-    pub fn has_whole(&self, name: &HostName, seconds: &Range<u64>) -> bool {
-        self.hosts.get(name).is_some_and(|host| host.starts.iter().any(|it| it.has_whole(seconds)))
+    fn starts(&self, name: &HostName) -> &[Start] {
+        self.hosts.get(name).map_or(&[], |host| &host.starts)
+    }
+
+    /// Notes the host's `lives` in those of the `newest` seconds that it has yet to report. The very last
+    /// stands on the host's word, since its next delta is not due.
+    pub fn note_awaited(
+        &self,
+        newest: &Range<u64>,
+        (name, lives): (&HostName, &[Life]),
+        awaited: &mut Charges,
+    ) {
+        for second in newest.clone() {
+            let needed = second.saturating_sub(1)..newest.end.min(second + 2);
+            if !self.starts(name).iter().any(|it| it.closed.covers(needed.clone())) {
+                let alive = lives.iter().filter(|life| life.seconds.contains(&second));
+                alive.for_each(|life| {
+                    *awaited.0.entry((life.job, second..second + 1)).or_default() += 1
+                });
+            }
+        }
     }
 
     /// The ledger does not list these.
@@ -222,7 +244,7 @@ impl Books {
         (name, lives): (&HostName, &[Life]),
         charges: &mut Charges,
     ) {
-        let starts = self.hosts.get(name).map_or(&[][..], |host| &host.starts);
+        let starts = self.starts(name);
         let mut whole = Ranges::default();
         for closed in starts.iter().flat_map(|it| it.closed.iter()) {
             whole.insert(closed.start + 1..closed.end - 1);

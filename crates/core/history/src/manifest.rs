@@ -28,6 +28,8 @@ pub(crate) struct Progress {
     pub first: Option<u64>,
     /// The next second to be settled.
     pub until: u64,
+    /// From there up to this second, [`Manifest::awaited`] has the unreported tasks.
+    pub heard_until: u64,
     /// The latest fleet second of any seal.
     pub latest: u64,
     /// The seconds for which leaders have been sealing. Files expire by this, so no wrong clock deletes any.
@@ -89,6 +91,7 @@ pub(crate) struct Seal {
     /// By minute.
     pub seconds: Vec<(u64, Part)>,
     pub holes: Option<(Range<u64>, File)>,
+    pub awaited: Option<File>,
     pub progress: Progress,
 }
 
@@ -159,6 +162,8 @@ pub struct Manifest {
     pub(crate) hours: BTreeMap<u64, Hour>,
     /// They add up, and each has the seconds that it spans.
     pub(crate) holes: Vec<(Range<u64>, File)>,
+    /// The holes in the seconds that are not settled, if there are any. Each seal replaces it.
+    pub(crate) awaited: Option<File>,
     /// Seconds of which something has been dropped or lost, and which so have no coverage.
     pub(crate) blind: Ranges,
     /// Deltas that were made in these seconds may have been counted by books that are lost.
@@ -173,6 +178,11 @@ impl Manifest {
     /// The ledger may forget the lives that ended before this second.
     pub fn settled_until(&self) -> u64 {
         self.progress.until
+    }
+
+    /// The seconds before this have their coverage so far.
+    pub fn heard_until(&self) -> u64 {
+        self.progress.heard_until.max(self.progress.until)
     }
 
     /// Its encoding with a checksum, for a copy outside the log.
@@ -226,8 +236,8 @@ impl Manifest {
         Ok(())
     }
 
-    fn seal(&mut self, Seal { books, names, seconds, holes, progress }: &Seal) {
-        (self.books, self.progress) = (Some(*books), progress.clone());
+    fn seal(&mut self, Seal { books, names, seconds, holes, awaited, progress }: &Seal) {
+        (self.books, self.awaited, self.progress) = (Some(*books), *awaited, progress.clone());
         self.names = names.or(self.names);
         self.holes.extend(holes.clone());
         for &(start, part) in seconds {
@@ -276,6 +286,9 @@ impl Manifest {
             self.forgotten = latest.saturating_sub(MEMORY)..latest + HOSTS_AHEAD_SECONDS;
             self.numbers[Lane::Seals as usize] += 1;
         }
+        if self.awaited.take_if(|awaited| *awaited == file).is_some() {
+            self.progress.heard_until = self.progress.until;
+        }
         if self.names.take_if(|names| *names == file).is_some() {
             self.numbers[Lane::Seals as usize] += 1;
         }
@@ -318,6 +331,7 @@ impl Manifest {
         self.books
             .iter()
             .chain(&self.names)
+            .chain(&self.awaited)
             .chain(self.holes.iter().map(|(_, file)| file))
             .chain(dated)
             .copied()

@@ -125,7 +125,7 @@ impl<F: Files> Reading<'_, F> {
 
 impl Manifest {
     /// A job's windows, leaving out those in which it neither reported nor should have.
-    /// Seconds from [`Manifest::settled_until`] on have their counts so far, and no coverage.
+    /// Seconds from [`Manifest::settled_until`] on have their counts so far, and coverage only before `now_second`.
     pub fn windows(
         &self,
         (query, now_second): (&WindowQuery, u64),
@@ -133,13 +133,16 @@ impl Manifest {
     ) -> Result<Vec<Window>, Unreadable> {
         let names: Names = load(files, self.names)?;
         let own_from = names.of_cell(query.job).map_or(0, |named| named.from);
-        let reading = self.reading(query.from..query.to, query.step, files)?;
+        let reading = self.with_newest(
+            self.reading(query.from..query.to, query.step, files)?,
+            now_second,
+            files,
+        )?;
         let mut reading = Reading { skips_taskless: true, ..reading };
         let mut windows = reading.windows((query.job, own_from), query.which)?;
         // A second that has begun but has no data must show as unmeasured, not as absent.
         let started = query.started.iter().min().map_or(u64::MAX, |first| *first.max(&query.from));
-        let first =
-            started.max(self.settled_until()).max(now_second.saturating_sub(LISTED_SECONDS));
+        let first = started.max(self.heard_until()).max(now_second.saturating_sub(LISTED_SECONDS));
         for second in first..query.to.min(now_second) {
             let at = windows.partition_point(|it| it.start + it.seconds <= second);
             let next = windows.get(at).map_or(u64::MAX, |next| next.start);
@@ -163,8 +166,10 @@ impl Manifest {
         only: Option<&[JobId]>,
         files: &impl Files,
     ) -> Result<Excerpt, Unreadable> {
-        let (mut reading, mut excerpt) =
-            (self.reading(seconds.clone(), u64::MAX, files)?, Excerpt::default());
+        let (mut reading, mut excerpt) = (
+            self.with_newest(self.reading(seconds.clone(), u64::MAX, files)?, seconds.end, files)?,
+            Excerpt::default(),
+        );
         let unknown: u64 = reading.known.gaps(seconds.clone()).map(|it| it.end - it.start).sum();
         let known = 1.0 - unknown as f64 / seconds.end.saturating_sub(seconds.start).max(1) as f64;
         let mut only = only.map(<[_]>::iter);
@@ -280,6 +285,21 @@ impl Manifest {
             skips_taskless: false,
             listed_from: self.settled_until().saturating_sub(LISTED_SECONDS),
         })
+    }
+
+    /// Adds what is known so far of the seconds that are not settled, up to `end`.
+    fn with_newest<'a, F: Files>(
+        &self,
+        mut reading: Reading<'a, F>,
+        end: u64,
+        files: &'a F,
+    ) -> Result<Reading<'a, F>, Unreadable> {
+        let newest = self.settled_until()..self.heard_until().min(end);
+        if overlap(&newest, &reading.grid.range) > 0 {
+            reading.holes.extend(Reader::open_all(files, self.awaited)?);
+            self.blind.gaps(newest).for_each(|seconds| reading.known.insert(seconds));
+        }
+        Ok(reading)
     }
 
     /// The fewest files that have every cell of the range once, at a length that fits its window if that is kept.

@@ -18,13 +18,11 @@ use crate::{
     debts::Charges,
     file::load,
     manifest::{Edit, Part, Progress, Seal},
-    overlap,
 };
 
 /// A second is settled this long after its end, even if hosts have yet to report it.
 const SETTLE_SECONDS: u64 = 3;
-/// It is whole once the next has arrived too, which is no sooner than this.
-const WHOLE_SECONDS: u64 = 1;
+
 /// If time has moved on by more, there was an outage or a leap.
 pub(crate) const STRIDE_SECONDS: u64 = 60;
 /// With one more bundle, a seal holds some 100 MB of cells.
@@ -221,33 +219,21 @@ impl Sealer {
         if self.sealed.is_some() {
             return None;
         }
-        let (mut stretches, early) = self.due(now_second);
-        let asked = Vec::from_iter(
-            stretches.iter().cloned().chain([early.clone()]).filter(|it| !it.is_empty()),
-        );
-        let mut late = BTreeMap::new();
+        let stretches = self.advance(now, now_second);
+        let (newest, mut late) = (self.progress.until..now_second, BTreeMap::new());
         for (name, lives) in hosts {
-            let lives = self.books.if_late(&asked, name, lives);
+            let lives = self.books.if_late((&stretches, &newest), name, lives);
             late.extend((!lives.is_empty()).then(|| (name.clone(), lives)));
         }
         for name in self.books.gateways() {
-            late.entry(name.clone()).or_insert_with(|| self.books.if_late(&asked, name, []));
+            late.entry(name.clone())
+                .or_insert_with(|| self.books.if_late((&stretches, &newest), name, []));
         }
-        late.retain(|_, lives| !lives.is_empty());
-        late.iter().for_each(|(name, lives)| {
-            self.books.settle(&stretches, (name, lives), &mut self.open.charges)
-        });
-        // Later seconds need not wait, as long as nobody owes them.
-        let is_owed = |seconds: Range<u64>| {
-            let owes = |name, lives: &[Life]| {
-                lives.iter().any(|it| overlap(&it.seconds, &seconds) > 0)
-                    && !self.books.has_whole(name, &seconds)
-            };
-            late.iter().any(|(name, lives)| owes(name, lives))
-        };
-        let until = early.clone().find(|second| is_owed(*second..second + 1)).unwrap_or(early.end);
-        stretches.push(early.start..until);
-        self.advance((now, now_second), stretches, until);
+        let mut awaited = Charges::default();
+        for (name, lives) in late.iter().filter(|(_, lives)| !lives.is_empty()) {
+            self.books.settle(&stretches, (name, lives), &mut self.open.charges);
+            self.books.note_awaited(&newest, (name, lives), &mut awaited);
+        }
         let receipts = self.books.close(self.progress.age, now_second);
 
         let (number, mut files) = (self.number + 1, Vec::new());
@@ -264,18 +250,19 @@ impl Sealer {
             names: mem::take(&mut self.has_new_names)
                 .then(|| name(tailbound_codec::encode(&self.names).into())),
             holes: open.charges.into_block().map(|(span, block)| (span, name(block.finish()))),
+            awaited: awaited.into_block().map(|(_, block)| name(block.finish())),
             progress: self.progress.clone(),
         };
         self.sealed = Some((seal.books, receipts));
         Some(Draft::new(Change { number, edit: Edit::Seal(Box::new(seal)) }, files))
     }
 
-    /// The seconds that must be settled now, and those after them that may be.
+    /// Moves on to the present, and returns the seconds that are to be settled.
     ///
     /// Time may have stepped either way. Settling a second again charges nothing twice, but the ledger no longer
     /// has the lives of long ago, so a leap passes over what was settled before.
-    fn due(&self, now_second: u64) -> (Vec<Range<u64>>, Range<u64>) {
-        let [due, latest] = [SETTLE_SECONDS, WHOLE_SECONDS].map(|it| now_second.saturating_sub(it));
+    fn advance(&mut self, now: Mono, now_second: u64) -> Vec<Range<u64>> {
+        let (age, due) = (self.age(now), now_second.saturating_sub(SETTLE_SECONDS));
         let (settled, from) = (&self.progress.settled, self.progress.until);
         let stretches = match due.checked_sub(from) {
             None | Some(0) => Vec::new(),
@@ -283,17 +270,15 @@ impl Sealer {
             // No host holds anything older, so that stays unsettled and uncovered.
             Some(_) => settled.gaps(from.max(due.saturating_sub(MEMORY))..due).collect(),
         };
-        (stretches, if (due..=latest).contains(&from) { from } else { due }..latest)
-    }
 
-    fn advance(&mut self, (now, now_second): (Mono, u64), stretches: Vec<Range<u64>>, until: u64) {
-        let age = self.age(now);
         stretches.iter().for_each(|seconds| self.progress.settled.insert(seconds.clone()));
         let first = stretches.first().map(|seconds| seconds.start);
         self.progress.first = first.into_iter().chain(self.progress.first).min();
         self.progress.settled.shrink_to(MAX_SETTLED_STRETCHES);
-        (self.progress.until, self.progress.age) = (until, age);
+        (self.progress.until, self.progress.age) = (due, age);
+        self.progress.heard_until = now_second;
         self.progress.latest = self.progress.latest.max(now_second);
+        stretches
     }
 
     /// Call it whenever the manifest has changed.

@@ -50,7 +50,16 @@ impl<E: Into<redb::Error>> From<E> for Error {
 pub struct Archive {
     tables: Tables,
     header: Header,
-    _database: Database,
+    _database: Guarded,
+}
+
+/// redb writes as it closes a file, and may panic on damage then too.
+struct Guarded(Option<Database>);
+
+impl Drop for Guarded {
+    fn drop(&mut self) {
+        drop(catch_unwind(AssertUnwindSafe(|| drop(self.0.take()))));
+    }
 }
 
 impl Archive {
@@ -68,7 +77,11 @@ impl Archive {
         let opened = unless_it_panics(|| {
             let database = Database::builder().set_cache_size(PAGE_CACHE_BYTES).open(&path)?;
             let found = Tables::open(&database.begin_read()?)?;
-            Ok(found.map(|(tables, header)| Self { tables, header, _database: database }))
+            Ok(found.map(|(tables, header)| Self {
+                tables,
+                header,
+                _database: Guarded(Some(database)),
+            }))
         });
         if let Err(error @ Error::Damaged(_)) = &opened {
             tracing::warn!("the earlier release's latency history is set aside: {error}");

@@ -25,7 +25,7 @@ const RECENT_SECONDS: u64 = 10;
 /// The newest seconds are left out, since their requests are still on their way.
 const ARRIVING_SECONDS: u64 = 2;
 
-/// If the history has not settled this many seconds after those, its silence shows as a lack of coverage.
+/// If the history is more seconds behind than this, its silence shows as a lack of coverage.
 const SETTLING_SECONDS: u64 = 3;
 /// The wait for a file that a majority has, and this server is about to get.
 const FILES_AWAITED: Duration = Duration::from_millis(500);
@@ -33,11 +33,8 @@ const FILES_AWAITED: Duration = Duration::from_millis(500);
 /// The latest requests of every job, or of `only` one.
 pub fn recent(replica: &Replica, only: Option<JobId>) -> Excerpt {
     let latest = (replica.hub.now().0 / 1000).saturating_sub(ARRIVING_SECONDS);
-    let to = replica
-        .history
-        .pin()
-        .settled_until()
-        .clamp(latest.saturating_sub(SETTLING_SECONDS), latest);
+    let to =
+        replica.history.pin().heard_until().clamp(latest.saturating_sub(SETTLING_SECONDS), latest);
     excerpt(replica, to.saturating_sub(RECENT_SECONDS)..to, only)
 }
 

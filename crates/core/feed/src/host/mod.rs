@@ -106,6 +106,8 @@ pub struct HostFeed {
     heard: Mono,
     allowance: Allowance,
     maker: Maker,
+    /// The last delta that each server of release 0.5 has counted in order, by its receipts since the last poll.
+    lacked: BTreeMap<Incarnation, u64>,
     digest: Option<FromHost>,
     digest_due: bool,
     digests: u64,
@@ -138,6 +140,7 @@ impl HostFeed {
             heard: Mono(0),
             allowance: Allowance::default(),
             maker: Maker::default(),
+            lacked: BTreeMap::new(),
             digest: None,
             digest_due: false,
             digests: 0,
@@ -337,8 +340,14 @@ impl HostFeed {
             Down::Host(
                 host,
                 start,
-                ToHost::Receipt { replica: Receipt::MAJORITY, stored, heard, mut done, .. },
+                ToHost::Receipt { replica, through, mut stored, heard, mut done },
             ) if host == self.hello.host => {
+                // Servers that have gone back to release 0.5 each count for themselves.
+                if replica != Receipt::MAJORITY {
+                    (start == self.hello.incarnation).then_some(())?;
+                    stored = self.replicas.handle_stored(replica, stored);
+                    self.lacked.insert(replica, through);
+                }
                 if done.is_empty() {
                     done.push_mut((start, Ranges::default())).1.insert(0..stored.saturating_add(1));
                 }
@@ -468,6 +477,9 @@ impl HostFeed {
             let (is_silent, allowance) = (self.is_relay_silent(now), &mut self.allowance);
             allowance.refill(now, if is_silent { Some(0.0) } else { self.relay.load.limit });
             out.extend(self.outbox.poll(now, allowance).into_iter().map(|(way, it)| way.carry(it)));
+            for (replica, through) in std::mem::take(&mut self.lacked) {
+                out.extend(self.outbox.lost_after(through).map(|it| Up::Resent(replica, it)));
+            }
         }
         out
     }

@@ -20,7 +20,9 @@ pub const HOST_RETENTION: u64 = 24 * 3600;
 pub const MAX_STARTS: usize = 512;
 /// Deltas are a second apart, and relays hold a resent one for about two seconds longer than a new one.
 const OVERTAKEN_BY: u64 = 3;
-/// Each try waits twice as long as the last. After so many, a delta goes alone, where no other can spoil it.
+/// The first few tries each wait twice as long as the last.
+const MAX_DOUBLINGS: u32 = 2;
+/// After so many tries, a delta goes alone, where no other can spoil it.
 const MERGED_TRIES: u32 = 4;
 /// So many old deltas go at each poll, or are resent for each new one. A backlog so clears over ten times as
 /// fast as it grew.
@@ -268,6 +270,14 @@ impl Outbox {
         });
     }
 
+    /// The delta after `sequence`, if it was sent long enough ago to be lost.
+    pub(super) fn lost_after(&self, sequence: u64) -> Option<Bundle> {
+        let next = self.deltas.get(self.deltas.partition_point(|it| it.sequence <= sequence))?;
+        let mut bundle = next.lost_at.filter(|at| *at <= self.last).map(|_| next.bundle())?;
+        bundle.contributors[0].kept_from = self.deltas.front()?.sequence;
+        Some(bundle)
+    }
+
     /// What is due: new deltas, the newest first, and then those that are lost, the oldest first.
     ///
     /// A delta that is over a target goes whatever the `allowance`. Leaving out only those within
@@ -297,7 +307,8 @@ impl Outbox {
             let lost = all.filter(|delta| delta.lost_at.is_some_and(|at| at <= self.heard));
             for delta in lost.take(mem::take(&mut self.credit)) {
                 delta.tries = (delta.tries + 1).min(MERGED_TRIES + 1);
-                delta.lost_at = Some(self.last + 1 + (OVERTAKEN_BY << (delta.tries - 1)));
+                delta.lost_at =
+                    Some(self.last + 1 + (OVERTAKEN_BY << (delta.tries - 1).min(MAX_DOUBLINGS)));
                 due.push((
                     if delta.tries > MERGED_TRIES { Way::Alone } else { Way::Again },
                     delta.bundle(),

@@ -6,7 +6,7 @@ use tailbound_feed::JobWindow;
 
 use crate::{
     fleet::{EPOCH, Fleet, JOB, requests},
-    windows::{PER_HOST, seconds, steady},
+    windows::{PER_HOST, idle, seconds, steady},
 };
 
 /// Runs a fleet of two, and checks every window from `from` on after each second.
@@ -92,7 +92,7 @@ fn a_late_vouch_counts_only_with_the_spans_that_went_before_it() {
             }
         }
     }
-    fleet.run(5000);
+    idle(&mut fleet, 6);
     let coverage: Vec<_> = seconds(&fleet, EPOCH + 18).iter().map(|it| it.coverage).collect();
     assert_eq!(coverage, [1.0; 18]);
 }

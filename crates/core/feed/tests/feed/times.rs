@@ -7,7 +7,7 @@ use tailbound_model::{Incarnation, Mono};
 
 use crate::{
     fleet::{Fleet, JOB, name, requests, wall},
-    windows::PER_HOST,
+    windows::{PER_HOST, idle},
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -118,7 +118,7 @@ fn what_a_host_measured_before_it_knew_fleet_time_is_counted_in_its_true_second(
             fleet.hosts[0].feed.inherit(start, spill.unwrap().deltas);
         }
         fleet.hosts[0].reachable = true;
-        fleet.run(10_000);
+        idle(&mut fleet, 10);
         let windows = fleet.latency(JOB, second - 200..second + 200, 1);
         let busy = windows.iter().filter(|it| !it.sketch.is_empty());
         let counts = Vec::from_iter(busy.map(|it| (it.start, it.sketch.count())));

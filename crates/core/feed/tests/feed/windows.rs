@@ -19,6 +19,18 @@ pub fn steady(fleet: &mut Fleet, seconds: u64) {
     }
 }
 
+/// Hosts close every second, even if they have no tasks.
+pub fn idle(fleet: &mut Fleet, seconds: u64) {
+    for _ in 0..seconds {
+        fleet.run(1000);
+        let (now, second) = (fleet.now, fleet.second() - 1);
+        fleet
+            .hosts
+            .iter_mut()
+            .for_each(|host| host.feed.push_sketches(now, Some(second), Vec::new()));
+    }
+}
+
 pub fn seconds(fleet: &Fleet, until: u64) -> Vec<Window> {
     fleet.latency(JOB, EPOCH..until, 1)
 }
@@ -290,4 +302,26 @@ fn a_host_behind_a_relay_of_the_last_release_lets_go_of_what_a_majority_has_and_
         host.feed.backlog().0
     });
     assert_eq!(left, [5, 2]);
+}
+
+#[test]
+fn servers_of_the_last_release_are_each_resent_what_they_lack_until_all_have_it() {
+    let mut fleet = Fleet::new(1, 1);
+    fleet.replicas[0].swamped = Some(0);
+    steady(&mut fleet, 9);
+    fleet.run(100);
+    let (now, host) = (fleet.now, &mut fleet.hosts[0]);
+    let answers = [(0, 9), (1, 2), (2, 9), (1, 9)].map(|(at, through): (usize, _)| {
+        let replica = fleet.replicas[at].id;
+        let receipt =
+            ToHost::Receipt { replica, through, stored: through, heard: 0, done: Vec::new() };
+        let down = Down::Host(host.hello.host.clone(), host.hello.incarnation, receipt);
+        host.feed.handle_down(now, host.feed.time(), down);
+        let resent = host.feed.poll(now).into_iter().filter(|up| up.addressee() == Some(replica));
+        (
+            resent.filter_map(|up| Some(up.into_bundle()?.contributors[0].sequence)).next(),
+            host.feed.backlog().0,
+        )
+    });
+    assert_eq!(answers, [(None, 9), (Some(3), 9), (None, 7), (None, 0)]);
 }

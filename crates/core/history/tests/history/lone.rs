@@ -249,13 +249,13 @@ fn an_account_has_a_stopped_service_by_its_name_and_none_of_another_job_with_its
     for only in ["", "web"] {
         assert_eq!(
             read(&lone, only),
-            (EPOCH + 7..EPOCH + 109, 206, vec![("web".into(), 204 * REQUESTS)])
+            (EPOCH + 7..EPOCH + 107, 206, vec![("web".into(), 200 * REQUESTS)])
         );
     }
     assert_eq!(read(&lone, "other").2, []);
     lone.service = "other".parse().ok();
     lone.run(14);
-    assert_eq!(read(&lone, "").2, [("other".into(), 24 * REQUESTS)]);
+    assert_eq!(read(&lone, "").2, [("other".into(), 20 * REQUESTS)]);
 }
 
 #[test]
@@ -390,4 +390,40 @@ fn a_fence_voids_a_draft_that_a_server_may_no_longer_hold_and_its_deltas_count_o
     lone.reopen();
     lone.run(20);
     assert_eq!(lone.kinds(EPOCH + 1..EPOCH + 30, 1), [WHOLE]);
+}
+
+#[test]
+fn the_newest_seconds_have_coverage_at_once_and_a_silent_host_is_missed_in_them() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.run(10);
+    let mut newest_after = |is_cut_off| {
+        lone.hosts[1].is_cut_off = is_cut_off;
+        lone.run(1);
+        let query = WindowQuery::requests(JOB, lone.second - 3..lone.second, 1);
+        let windows = lone.manifest.windows((&query, lone.second), &lone.disk).unwrap();
+        Vec::from_iter(windows.iter().map(|it| it.coverage))
+    };
+    assert_eq!(newest_after(false), [1.0; 3]);
+    assert_eq!(newest_after(true), [1.0, 2.0 / 3.0, 0.5]);
+    assert_eq!(newest_after(true), [2.0 / 3.0, 0.5, 0.5]);
+}
+
+#[test]
+fn a_silent_gateway_is_missed_in_what_it_last_called_though_the_ledger_does_not_list_it() {
+    let mut lone = Lone::new(u64::MAX);
+    let gateway = "edge".parse::<HostName>().unwrap().of_gateway().unwrap();
+    let mut outbox = Outbox::new(Incarnation(2), 1 << 20);
+    for passed in 0..30 {
+        let mut calls = delta(&gateway, lone.second);
+        calls.contributors[0].closes = Some((lone.second, vec![called(JOB)]));
+        let cell = Cell { series: requests(1, 3), tasks: 1, measured: 1000, ..Cell::default() };
+        calls.cells.insert((lone.second, called(JOB)), cell);
+        outbox.push(lone.now, calls, None);
+        lone.resent.extend(due(&mut outbox).filter(|_| passed < 10));
+        lone.run(1);
+    }
+    let query = WindowQuery::requests(called(JOB), EPOCH + 7..EPOCH + 27, 1);
+    let windows = lone.manifest.windows((&query, 0), &lone.disk).unwrap();
+    let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
+    assert_eq!(coverage, [&[1.0, 1.0, 0.5][..], &[0.0; 17]].concat());
 }

@@ -19,7 +19,9 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tailbound_feed::{
     Breaches, Down, FleetClock, FleetTime, LinkId, Measured, Member, Opening, Receipt, RelayClocks,
     Request, ToHost, Tracker,
@@ -44,6 +46,8 @@ const EVENT_QUEUE: usize = 65_536;
 const CALLS_QUEUE: usize = 1024;
 /// A peer that is turned away dials again.
 const PEERS_QUEUE: usize = 64;
+/// It leaves a client the time to ask another server.
+const PEERS_AWAITED: Duration = Duration::from_secs(3);
 /// Digests need the same lock.
 const RECEIPTS_PER_HOLD: usize = 512;
 /// Relays attach to a server that has started within this time.
@@ -299,6 +303,25 @@ impl Hub {
         let mut connection = connect(address, &self.shared.identity, &[Role::Server]).await?;
         connection.send(&Opening::Files).await?;
         Ok(connection)
+    }
+
+    /// The first answer of any peer to a `question` that only servers of release 0.5 take.
+    pub async fn ask_peers<T: DeserializeOwned>(&self, question: Opening) -> Option<T> {
+        let ask = async |peer: Member| {
+            let mut connection =
+                connect(peer.address, &self.shared.identity, &[Role::Server]).await?;
+            connection.send(&question).await?;
+            connection.recv().await
+        };
+        let mut answers = FuturesUnordered::from_iter(self.shared.peers().into_iter().map(ask));
+        let first = async {
+            loop {
+                if let Ok(answer) = answers.next().await? {
+                    break Some(answer);
+                }
+            }
+        };
+        tokio::time::timeout(PEERS_AWAITED, first).await.ok()?
     }
 
     /// Fleet time, by which windows are labelled.

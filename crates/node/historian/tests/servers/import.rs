@@ -141,5 +141,5 @@ async fn each_releases_history_keeps_its_counts() {
             account.attempts.count(),
         ));
     }
-    assert_eq!(all, [(0, 0); 5]);
+    assert_eq!(all, [(870, 0), (33_924, 5), (34_449, 10), (36_467, 10), (38_299, 10)]);
 }

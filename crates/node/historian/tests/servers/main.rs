@@ -47,11 +47,10 @@ async fn every_count_outlasts_the_loss_of_each_disk_in_turn() {
     for index in 0..3 {
         rig.assert_exact(index, EPOCH..EPOCH + 315).await;
     }
-    let is_tidy = async || {
-        let (manifest, held) =
-            (rig.world.manifest.borrow().clone(), rig.historian(1).folder().held());
-        manifest.garbage(&held).is_empty()
-    };
+    let held = || rig.historian(1).folder().held();
+    let old = held();
+    let is_tidy =
+        async || rig.world.manifest.borrow().garbage(&held()).iter().all(|it| !old.contains(it));
     eventually("old files to be deleted", is_tidy).await;
 }
 

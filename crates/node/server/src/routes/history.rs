@@ -3,6 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::http::StatusCode;
+use serde::de::DeserializeOwned;
+use tailbound_hierarchy::Opening;
 use tailbound_historian::Folder;
 use tailbound_history::{Manifest, Unreadable};
 use tokio::time::{Instant, sleep};
@@ -14,6 +16,10 @@ use crate::{
 
 /// If the history has not settled a second this long after its end, nothing is being committed.
 const STALLED_SECONDS: u64 = 10;
+/// While seals are committed, it has settled all but so many seconds.
+const SETTLED_SECONDS: u64 = 4;
+const UNWRITTEN: &str =
+    "has not written the newest seconds of this period, since its disk is full or stalled";
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 /// Why the history lacks seconds before `to` that hosts may have reported, if it does.
@@ -24,6 +30,11 @@ fn why_short(replica: &Replica, to: u64) -> Option<&'static str> {
         Some("has no latency history until every server is upgraded")
     } else if ledger.manifest().awaits_import() {
         Some("is still importing the latency history of the earlier release")
+    } else if until < to
+        && replica.history.folder().trouble().is_some()
+        && until + SETTLED_SECONDS < now
+    {
+        Some(UNWRITTEN)
     } else if until < to && until + STALLED_SECONDS < now && ledger.hosts_after("").next().is_some()
     {
         Some(
@@ -31,6 +42,17 @@ fn why_short(replica: &Replica, to: u64) -> Option<&'static str> {
         )
     } else {
         None
+    }
+}
+
+/// The answer of a server of release 0.5, while the cluster has any.
+pub async fn ask_earlier_release<T: DeserializeOwned>(
+    replica: &Replica,
+    question: Opening,
+) -> Option<(T, Option<String>)> {
+    match replica.applied().keeps_manifest() {
+        true => None,
+        false => Some((replica.hub.ask_peers(question).await?, None)),
     }
 }
 

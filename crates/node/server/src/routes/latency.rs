@@ -4,12 +4,16 @@ use std::sync::{Arc, LazyLock};
 
 use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{Latency, LatencyQuery, LatencySeries, Source, TargetCount, Window};
-use tailbound_hierarchy::{WindowQuery, called};
+use tailbound_hierarchy::{Opening, WindowQuery, called};
 use tailbound_history::Manifest;
 use tailbound_model::{JobKey, Quantile, Target};
 use tailbound_sketch::Which;
 
-use super::{find_job, history::read as read_history, with_record};
+use super::{
+    find_job,
+    history::{ask_earlier_release, read as read_history},
+    with_record,
+};
 use crate::{
     history,
     http::{ApiError, ApiResult, Cleared, LargeReads, Name, Query, json_aside, paging},
@@ -57,11 +61,17 @@ pub async fn read(
         LatencySeries::Callers => (called(job), Which::Requests, Vec::new()),
     };
     let asked = WindowQuery { job, from: from.min(to), to, step, which, started };
+    let earlier = ask_earlier_release(&replica, Opening::Windows(asked.clone())).await;
     let (terms, read) = ((to, deadline, query.provisional), move |it: &Manifest, files: &_| {
         it.windows((&asked, now), files)
     });
     // A read of the disk cannot be cancelled, so it keeps its turn if the client leaves.
-    let read = tokio::spawn(async move { (read_history(&replica, terms, read).await, turn) });
+    let read = tokio::spawn(async move {
+        (
+            if let Some(it) = earlier { Ok(it) } else { read_history(&replica, terms, read).await },
+            turn,
+        )
+    });
     let (read, turn) = read.await.map_err(ApiError::internal)?;
     let (stored, provisional) = read?;
     json_aside(move || {

@@ -10,14 +10,20 @@ use tailbound_api::{
     BatchReport, CallersReport, Incident, IncidentList, IncidentQuery, PromiseReport, Report,
     ReportQuery, Source, TargetReport,
 };
-use tailbound_hierarchy::{Account, Attempts, Named, Spell, Window, called, callee_of};
+use tailbound_hierarchy::{
+    Account, AccountQuery, Attempts, Named, Opening, Spell, Window, called, callee_of,
+};
 use tailbound_history::Manifest;
 use tailbound_ledger::{Job, Ledger, Refusal};
 use tailbound_model::JobKey;
 use tailbound_planner::names_spans;
 use tailbound_sketch::{Bounds, Seen, Spending, Tally};
 
-use super::{history::read as read_history, latency::period, with_record};
+use super::{
+    history::{ask_earlier_release, read as read_history},
+    latency::period,
+    with_record,
+};
 use crate::{
     figures, history,
     http::{ApiError, ApiResult, Cleared, LargeReads, Query, json_aside},
@@ -44,9 +50,16 @@ pub async fn read(
     let to = to.unwrap_or(u64::MAX).min(replica.hub.now().0 / 1000 + 1);
     let from = from.unwrap_or(to.saturating_sub(DEFAULT_SECONDS)).min(to);
     let (terms, only) = ((to, deadline, query.provisional), query.job.clone());
+    let asked = AccountQuery { seconds: from..to, only: only.clone(), ..AccountQuery::default() };
+    let earlier = ask_earlier_release(&replica, Opening::Account(asked)).await;
     let read = move |it: &Manifest, files: &_| it.account(from..to, only.as_ref(), files);
     // A read of the disk cannot be cancelled, so it keeps its turn if the client leaves.
-    let read = tokio::spawn(async move { (read_history(&replica, terms, read).await, turn) });
+    let read = tokio::spawn(async move {
+        (
+            if let Some(it) = earlier { Ok(it) } else { read_history(&replica, terms, read).await },
+            turn,
+        )
+    });
     let (read, turn) = read.await.map_err(ApiError::internal)?;
     let (account, provisional) = read?;
     json_aside(move || {
