@@ -3,17 +3,20 @@
 use std::{
     collections::BTreeMap,
     io,
+    path::Path,
     sync::{Arc, Weak},
     time::Duration,
 };
 
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rayon::iter::Either;
+use tailbound_consensus::{Consensus, Source};
 use tailbound_hierarchy::{Receipt, called};
-use tailbound_historian::{Cluster, Historian};
+use tailbound_historian::{Cluster, Folder, Historian};
 use tailbound_history::{Change, Draft, Life, Manifest, Sealer};
 use tailbound_ledger::{self as ledger, ClusterChange, Host, Job, Ledger, Task};
-use tailbound_model::{HostName, JobId, WINDOW};
+use tailbound_model::{HostName, JobId, UnixMillis, WINDOW};
 use tailbound_planner::Tenure;
 use tailbound_transport::{Connection, clock};
 use tailbound_wire::{Absence, Absences, Phase};
@@ -23,7 +26,11 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{lanes::Lead, replica::Replica, views};
+use crate::{
+    lanes::Lead,
+    replica::{Replica, Replicated},
+    views,
+};
 
 /// A task's first window may be this long after the one in which its start was committed.
 const FIRST_WINDOW_SECONDS: u64 = 2;
@@ -141,6 +148,25 @@ impl Cluster for Seat {
     fn send(&self, receipts: Vec<Receipt>) {
         self.replica().hub.send_receipts(receipts);
     }
+}
+
+/// The files in a server's `data` folder, and the latest time that it has a record of.
+pub fn open(
+    data: &Path,
+    consensus: &Consensus<Replicated>,
+) -> Result<(Folder, Option<UnixMillis>)> {
+    let files = Folder::open(data).context("opening the latency history")?;
+    let logged = consensus.applied().borrow().state.0.ledger().stamp().wall;
+    // The log may not have been replayed yet.
+    let sealed = files.saved().ok().flatten().map_or(0, |it| it.settled_until());
+    Ok((files, Some(logged.max(UnixMillis(sealed * 1000))).filter(|it| it.0 > 0)))
+}
+
+/// What takes the place of a backup's manifest, whose files are long gone. The folder may have later ones.
+pub fn after_restore(data: &Path, source: &Source) -> Result<Option<Manifest>> {
+    let Source::Backup(_) = source else { return Ok(None) };
+    let saved = Folder::open(data).and_then(|it| it.saved());
+    Ok(Some(saved.context("reading the latency history")?.unwrap_or_default()))
 }
 
 /// Runs the history for as long as the server runs, from when the cluster's version lets it.

@@ -11,7 +11,7 @@ use tailbound_transport::{Authority, Identity, NodeName, Peer, Role, write_priva
 use crate::{
     credentials, epochs,
     folder::{Folder, first_admin},
-    formation,
+    formation, history,
     options::{Options, Ports},
     replica::Replicated,
     rescue, revocations,
@@ -70,9 +70,7 @@ impl Folder {
         let tokens = Tokens::of(options);
         let admin = credentials::token_text(rand::random());
         let mut kept = Vec::new();
-        // A backup names files of the latency history that are long gone, and the folder may have later ones.
-        let files = tailbound_historian::Folder::open(self.dir.path());
-        let manifest = files.and_then(|it| it.saved()).context("reading the latency history")?;
+        let manifest = history::after_restore(self.dir.path(), source)?;
         let amend = |state: &mut Replicated| {
             let ledger = state.0.ledger_mut();
             let is_own = stored.as_ref().is_some_and(|stored| has_authority_of(ledger, stored));
@@ -84,9 +82,7 @@ impl Folder {
                 ledger.replace_authority(Secret::new(new.to_pem()));
             }
             ledger.await_lists(has_list);
-            if let Source::Backup(_) = source {
-                ledger.replace_manifest(manifest.unwrap_or_default());
-            }
+            manifest.into_iter().for_each(|it| ledger.replace_manifest(it));
             if let Some(servers) = options.servers.or(options.rehearse.then_some(NonZeroU32::MIN)) {
                 ledger.expect_servers(servers);
             }

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tailbound_consensus::{Config, Consensus, Hold, Source, forks_kept_in};
 use tailbound_hierarchy::{Hub, HubEvents};
 use tailbound_historian::{Historian, Intake};
-use tailbound_model::UnixMillis;
-use tailbound_transport::{Authority, Listener, clock, daemon, enrol, https, vital};
+
+use tailbound_transport::{Authority, Identity, Listener, clock, daemon, enrol, https, vital};
 use tokio::{runtime::Handle, task::JoinSet, time::sleep};
 
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
     lanes, measurements,
     options::{Options, Port, Ports},
     publisher,
-    replica::Replica,
+    replica::{Replica, Replicated},
     rescue, revocations, routes,
     seeds::Finder,
 };
@@ -76,23 +76,9 @@ pub async fn run(options: Options, feed: &Handle, fleet: &Handle) -> Result<Endi
     folder.forks = forks_kept_in(&folder.log_path())?;
     tokio::spawn(vital::task(finder.run(consensus.clone())));
 
-    let applied = consensus.applied().borrow().state.0.ledger().access().clone();
-    if let Some(pem) = &applied.authority {
-        let of_ledger = Authority::from_pem(pem.expose())?;
-        ensure!(
-            of_ledger.certificate_pem().trim() == identity.authority_pem().trim(),
-            "this server's data and its certificate have different authorities, as when a restore \
-             or a recovery was cut short; run that command again"
-        );
-    }
-    identity.revoke(applied.revoked_since(&Default::default()));
-    let files = tailbound_historian::Folder::open(folder.dir.path())
-        .context("opening the latency history")?;
-    let (intake, logged) =
-        (Arc::<Intake>::default(), consensus.applied().borrow().state.0.ledger().stamp().wall);
-    // The log may not have been replayed yet.
-    let sealed = files.saved().ok().flatten().map_or(0, |it| it.settled_until());
-    let recorded = Some(logged.max(UnixMillis(sealed * 1000))).filter(|it| it.0 > 0 && !is_new);
+    check_identity(&identity, &consensus)?;
+    let (files, recorded) = history::open(folder.dir.path(), &consensus)?;
+    let (intake, recorded) = (Arc::<Intake>::default(), recorded.filter(|_| !is_new));
     let (hub, events) = {
         let _on_feed = feed.enter();
         let listener = Listener::bind(ports.feed.bind, &identity, Hub::CALLERS)
@@ -129,6 +115,21 @@ pub async fn run(options: Options, feed: &Handle, fleet: &Handle) -> Result<Endi
         capacity: Capacity::new(http::listen::max_connections()),
     });
     serve_to_the_end(&replica, &ports, serve(&replica, &ports, fleet, events, submissions)).await
+}
+
+/// Also tells the identity whom the stored ledger has revoked.
+fn check_identity(identity: &Identity, consensus: &Consensus<Replicated>) -> Result<()> {
+    let applied = consensus.applied().borrow().state.0.ledger().access().clone();
+    if let Some(pem) = &applied.authority {
+        let of_ledger = Authority::from_pem(pem.expose())?;
+        ensure!(
+            of_ledger.certificate_pem().trim() == identity.authority_pem().trim(),
+            "this server's data and its certificate have different authorities, as when a restore \
+             or a recovery was cut short; run that command again"
+        );
+    }
+    identity.revoke(applied.revoked_since(&Default::default()));
+    Ok(())
 }
 
 /// Serves the API while the other `parts` run, and then does what their ending calls for.

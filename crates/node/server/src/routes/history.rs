@@ -78,9 +78,7 @@ pub async fn read<T: Send + 'static>(
             .await
         {
             Ok(answer) => return Ok((answer, None)),
-            Err(Unreadable::Absent(_)) if is_hopeless() => {
-                "has not written the newest seconds of this period, since its disk is full or stalled"
-            }
+            Err(Unreadable::Absent(_)) if is_hopeless() => UNWRITTEN,
             Err(Unreadable::Absent(_)) => "is still copying the latency history from its peers",
             Err(Unreadable::Damaged(_) | Unreadable::Newer(_)) => {
                 "cannot read all of its latency history"
