@@ -1,10 +1,10 @@
 # A history that servers agree on
 
-**State.** The decisions are in `crates/core/history`, with their simulation. No server runs them yet. [What remains](#what-remains) lists the steps.
+**State.** Servers run it, and the old history is deleted. It has not been measured at scale. [What remains](#what-remains) lists the rest.
 
-**Problem.** Each server counts every bundle by itself, and hosts keep a delta until all servers have it. A server that falls behind copies a peer's
-whole memory, and gets the rest from hosts, unmerged. A resent second costs it about twenty times a live one, so at 50,000 hosts it
-[never caught up](an-hour-at-fifty-thousand.md). Servers that counted different deltas must be joined, and a join can only keep the fuller cell.
+**Problem.** Up to release 0.5, each server counted every bundle by itself, and hosts kept a delta until all servers had it. A server that fell behind copied a peer's
+whole memory, and got the rest from hosts, unmerged. A resent second cost it about twenty times a live one, so at 50,000 hosts it
+[never caught up](an-hour-at-fifty-thousand.md). Servers that counted different deltas had to be joined, and a join could only keep the fuller cell.
 That one cause is behind LST-6, BST-8, CK-12, CK-16, HIS-3, K4, K3b, `late-sketches`, and what is left of REC-1 and OPR-8.
 
 ## Options
@@ -67,7 +67,7 @@ verdicts read from a rollup that lacked late seconds. No test had rolled an hour
 
 These are from one run of an unoptimised build (`opt-level = 1`) on a busy machine, so only their ratios mean much.
 
-| | Today, on every server | New, on the leader | New, on a follower |
+| | 0.5, on every server | New, on the leader | New, on a follower |
 |---|--:|--:|--:|
 | Steady | 733 ms, without its disk | 579 ms | 2 ms |
 | Decoding bundles and watching for breaches, if not included above | 27 ms | 27 ms | 198 ms |
@@ -81,30 +81,26 @@ Each server writes 10.4 MB a second, of which about half is the books. The leade
 encode every cell. The gain is in the followers and in recovery.
 
 At 9374cbb2, a server with an empty disk copied 60 s of 10,000 services, 250 MB, over TLS on loopback, and synced it. Three runs of the same kind of build took 0.74 to 0.95 s,
-which is 63 to 81 times real time (`cargo bench -p tailbound-historian`). Today a server catches up at 0.15 times. No optimised build has been timed.
+which is 63 to 81 times real time (`cargo bench -p tailbound-historian`). In 0.5 a server catches up at 0.15 times. No optimised build has been timed.
 
 The synthetic hosts vouch for their seconds at once. Real ones send many vouches a second later, which relays do not merge.
 
+## What real servers changed in the design
+
+| First plan | What we found | Now |
+|---|---|---|
+| The last 3 s have no coverage until they settle | Four tests of callers wait for the second that has just ended to be covered, as a user's script might. They never passed. Settling early while nobody owes a second gained 2 s, which was not enough, and one silent host would have undone it for every job | Each seal also writes the holes of the unsettled seconds, which the next seal replaces. The very last second stands on its host's word, as in 0.5 |
+| Lives come from the ledger alone | The ledger knows neither gateways nor what a router calls, so a dead gateway's callers would have looked covered | The books keep what each router last called, for 300 s. After that the ledger's silent proxies speak for it |
+| A life's start is worked out from the task's age | The cluster's own clock stands still without a leader, so a task that was granted just before an outage seemed to begin after it | The ledger keeps the starts and ends that are not settled yet. Any other live task began before the unsettled seconds |
+| The fullest server must lead for the import | A leader cannot choose its successor | The leader weighs every server's `history.redb`, and the fullest streams its own |
+| A new message for receipts | A relay of 0.5 would drop it | The old message has new fields. Without them it still confirms a prefix. A contributor's `holds` tells the leader that the whole path is new |
+| A host resends for its last 8 starts | A test has a crash loop of 300 starts | 512 starts. A receipt names only those that the host says it holds |
+| Resends wait 3, 6, 12, 24 and 48 s | With 10% of messages lost or repeated, one seed of 100 still lacked a delta after 40 s | The wait stops doubling at 12 s |
+| Save the manifest every minute, for restores | Its books would be deleted within a second, and lost books refuse a day of resends | It is saved every 5 s and at a stop, and its files stay until the next |
+| Garbage is deleted from the start | A folder from another epoch has higher terms, which would make a new draft look overtaken | Nothing is deleted before the fence, and then all that the manifest does not name |
+| A short disk sets the limit to what it can hold | Another program that filled the disk would delete the whole history | The limit becomes the size that the history had when the disk ran short |
+| Probes follow the leader's place in its inbox | A slow sync would have a small cluster's hosts put their sketches off | The leader stops echoing them only when 32 MiB wait |
+
 ## What remains
 
-In order. Steps 1 and 2 are built and tested at commit 9374cbb2, in the crate `node/historian`. That commit is an ancestor of the main branch, but its files were left out, so bring them in first with `git diff 3938a333 9374cbb2 | git apply -3`. Steps 3 and 4 then implement its trait `Cluster`.
-
-1. **Files and copying:** a folder, a protocol between servers, and the leader's and followers' loops. They need a new `Opening` on the feed's port.
-2. **The import** of `history.redb`, by the first leader, before its first seal. It gives the same windows for the stored folders of disk formats 1 to 4, which are all small. Seconds that the old history had
-   already charged to a silent host stay at a low coverage when that host delivers them. Nothing deletes the old file yet.
-3. **The log.** Put the `Manifest` in the replicated state, and add a command for `Change` under cluster version 3. Propose with `propose_in`, beside the lanes.
-   Followers need a route by which the leader commits their fence. Add `core/history` to the sources of `codec/tests/released.rs`.
-4. **Lives.** The ledger must keep a released task's host, job and seconds until `Manifest::settled_until` has passed them, up to a bound. A life begins at the grant for an agent
-   that closes every second, and 2 s after `Running` for an older one, which is silent while idle.
-5. **Hosts.** Replace `feed`'s outbox by `Outbox`, and close every second, idle or not. Carry over the allowance, the dating of guessed deltas, `Lived` and the spill file.
-   Add `Receipt` to `ToHost`, and the `Way` to `Up`.
-6. **Relays** merge `Way::Again` apart from new deltas, by the second of their making, as `Backlog` does, within a limit in bytes. Probes must follow the leader's place in its inbox.
-7. **Reads.** `/latency`, `report` and `/incidents` confirm the quorum and read the manifest. `status`, the budget loop and `/metrics` take `Manifest::totals`.
-   The last 3 s have no coverage until they settle, so `status` must look that far back. Only the leader marks unreachable seconds, so a second with no leader has no mark.
-8. **The rolling upgrade.** Until version 3 is committed, an upgraded server confirms nothing, and asks an old peer for windows. Hosts keep their deltas meanwhile, for 85 minutes or more.
-   The server with the highest `Progress::admitted` must lead for the import, or what only the others have is left behind. After it, the leader answers an old agent with one old receipt for each server, and ignores its resends to followers.
-9. **A restore** has a manifest whose files are long gone. Save the manifest beside the files every minute, and have the restore adopt the folder's.
-10. **Full disks.** Give `next_chore` the least of `--history-size` and what a majority's disks can hold. A leader whose own disk is full must hand over, since upkeep reads its files.
-11. **Delete** `feed/src/hub` but for the tracker, hearing, breaches, names and cells; the hub's `refill`, `arrival`, `disk` and `peers`; and all of `archive` that writes. What reads it moves to `migration`.
-    Port the tests in `feed/tests` and `archive/tests`, and drive the new core from `lab/sim`. In the manual, "every server has it" becomes "a majority".
-12. **Measure** with synthetic top relays before real servers. The leader's cost is the next limit. Half of what it writes is books, which could be written whole only every few seconds.
+@REMAINS@

@@ -9,12 +9,14 @@ use std::{
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
-use tailbound_feed::{Contributor, Vouch, callee_of};
-use tailbound_model::{HostName, Incarnation, JobId};
+use tailbound_feed::{Contributor, Vouch};
+use tailbound_model::{HostName, Incarnation};
 
 use crate::{
     Counted, Life, MEMORY, Ranges, Receipt,
+    calls::Calls,
     debts::{Charges, Debts},
+    sealer::{SETTLE_SECONDS, STRIDE_SECONDS},
 };
 
 /// A host resends only for its last few starts, so none of those is forgotten.
@@ -23,8 +25,6 @@ const MAX_STARTS: usize = 4 * tailbound_feed::MAX_STARTS;
 const MAX_GAPS: usize = 256;
 /// Beyond so many, the oldest are dropped and their seconds stay uncovered.
 const MAX_WAITING_VOUCHES: usize = 1024;
-/// A silent router is taken to call what it last did for so many seconds. After that only the ledger speaks for it.
-const CALLS_TRUSTED: u64 = 300;
 
 /// One start of a host's agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,8 +87,7 @@ struct Host {
     /// The one that was heard last comes last.
     starts: Vec<Start>,
     debts: Debts,
-    /// The last second that it closed, and the numbers of the jobs that its router then called.
-    calls: (u64, Vec<JobId>),
+    calls: Calls,
     /// What its next receipts will say was [`Receipt::heard`].
     #[serde(skip)]
     heard: Vec<(Incarnation, u64)>,
@@ -157,13 +156,11 @@ impl Books {
                 Some(host) => host,
                 None => self.hosts.entry(one.host.clone()).or_default(),
             };
-            if let Some((second, jobs)) = one.closes.as_ref().filter(|_| is_new)
-                // After a step back of time, the newest delta has an earlier second.
-                && (*second > host.calls.0 || one.kept_from == one.sequence)
-            {
-                host.calls.0 = *second;
-                host.calls.1.clear();
-                host.calls.1.extend(jobs.iter().filter(|job| callee_of(**job).is_some()));
+            if let Some(closed) = one.closes.as_ref().filter(|_| is_new) {
+                let last = host.starts.last().filter(|it| it.incarnation == one.incarnation);
+                let is_newest =
+                    last.is_some_and(|it| it.counted.iter().all(|it| it.end <= one.sequence));
+                host.calls.handle_closed(closed, is_newest);
             }
             let start = host.hear(one, age);
             let mut whole = [None; 3];
@@ -198,14 +195,10 @@ impl Books {
             return Vec::new();
         }
         let mut lives = Vec::from_iter(lives);
-        if let Some((last, jobs)) = self.hosts.get(name).map(|host| &host.calls) {
-            let seconds = last.saturating_sub(1)..last.saturating_add(CALLS_TRUSTED);
-            let unlisted =
-                Vec::from_iter(jobs.iter().filter(|job| lives.iter().all(|it| it.job != **job)));
-            lives.extend(
-                unlisted.into_iter().map(|job| Life { job: *job, seconds: seconds.clone() }),
-            );
-        }
+        let calls = self.hosts.get(name).into_iter().flat_map(|host| host.calls.lives());
+        let unlisted =
+            Vec::from_iter(calls.filter(|call| lives.iter().all(|it| it.job != call.job)));
+        lives.extend(unlisted);
         lives
     }
 
@@ -256,6 +249,7 @@ impl Books {
 
     /// Forgets what no host can send any more, and yields receipts for the hosts that were heard since the last call.
     pub fn close(&mut self, age: u64, now_second: u64) -> Vec<Receipt> {
+        let unsettled = now_second.saturating_sub(SETTLE_SECONDS)..=now_second + STRIDE_SECONDS;
         let mut receipts = Vec::new();
         self.hosts.retain(|name, host| {
             let holds = host.holds.take();
@@ -273,6 +267,7 @@ impl Books {
                     (asked.into_iter().map(done).collect(), holds.is_none());
                 receipts.push(Receipt { host: name.clone(), heard, done, is_for_each_server });
             }
+            host.calls.forget_ended(&unsettled);
             host.starts.retain(|start| age.saturating_sub(start.heard) <= MEMORY);
             host.debts.forget_before(now_second.saturating_sub(MEMORY));
             !host.starts.is_empty() || !host.debts.is_empty()

@@ -13,6 +13,7 @@
 
 mod block;
 mod books;
+mod calls;
 mod debts;
 mod draft;
 mod file;

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// A second is settled this long after its end, even if hosts have yet to report it.
-const SETTLE_SECONDS: u64 = 3;
+pub(crate) const SETTLE_SECONDS: u64 = 3;
 
 /// If time has moved on by more, there was an outage or a leap.
 pub(crate) const STRIDE_SECONDS: u64 = 60;

@@ -101,7 +101,9 @@ impl Lone {
             panic!()
         };
         for receipt in receipts {
-            let host = self.hosts.iter_mut().find(|host| host.name == receipt.host).unwrap();
+            let Some(host) = self.hosts.iter_mut().find(|host| host.name == receipt.host) else {
+                continue;
+            };
             host.outbox.handle_receipt(receipt.heard, &receipt.done);
             self.resent.extend(due(&mut host.outbox));
         }
@@ -426,4 +428,28 @@ fn a_silent_gateway_is_missed_in_what_it_last_called_though_the_ledger_does_not_
     let windows = lone.manifest.windows((&query, 0), &lone.disk).unwrap();
     let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
     assert_eq!(coverage, [&[1.0, 1.0, 0.5][..], &[0.0; 17]].concat());
+}
+
+#[test]
+fn a_routers_calls_are_missed_until_its_next_agent_has_closed_a_second_even_if_that_lists_none() {
+    let mut lone = Lone::new(u64::MAX);
+    let host = "edge".parse::<HostName>().unwrap().of_gateway().unwrap();
+    let mut starts = [2, 3].map(|start| Outbox::new(Incarnation(start), 1 << 20));
+    for passed in 0..30 {
+        let mut calls = delta(&host, lone.second);
+        if passed < 10 {
+            calls.contributors[0].closes = Some((lone.second, vec![called(JOB)]));
+            let cell = Cell { series: requests(1, 3), tasks: 1, measured: 1000, ..Cell::default() };
+            calls.cells.insert((lone.second, called(JOB)), cell);
+        }
+        if !(10..12).contains(&passed) {
+            let outbox = &mut starts[usize::from(passed > 10)];
+            outbox.push(lone.now, calls, None);
+            lone.resent.extend(due(outbox));
+        }
+        lone.run(1);
+    }
+    let query = WindowQuery::requests(called(JOB), EPOCH + 8..EPOCH + 27, 1);
+    let windows = lone.manifest.windows((&query, 0), &lone.disk).unwrap();
+    assert_eq!(Vec::from_iter(windows.iter().map(|it| it.coverage)), [1.0, 0.5, 0.0, 0.0, 0.0]);
 }

@@ -14,10 +14,10 @@ use crate::{
     replica::Replica,
 };
 
-/// If the history has not settled a second this long after its end, nothing is being committed.
+/// If the history lacks a second this long after its end, nothing is being committed.
 const STALLED_SECONDS: u64 = 10;
-/// While seals are committed, it has settled all but so many seconds.
-const SETTLED_SECONDS: u64 = 4;
+/// While seals are committed, it has all but so many seconds.
+const ARRIVING_SECONDS: u64 = 2;
 const UNWRITTEN: &str =
     "has not written the newest seconds of this period, since its disk is full or stalled";
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
@@ -25,14 +25,14 @@ const LOOK_AGAIN: Duration = Duration::from_millis(50);
 /// Why the history lacks seconds before `to` that hosts may have reported, if it does.
 fn why_short(replica: &Replica, to: u64) -> Option<&'static str> {
     let (ledger, now) = (replica.applied(), replica.hub.now().0 / 1000);
-    let until = ledger.manifest().settled_until();
+    let until = ledger.manifest().heard_until();
     if !ledger.keeps_manifest() {
         Some("has no latency history until every server is upgraded")
     } else if ledger.manifest().awaits_import() {
         Some("is still importing the latency history of the earlier release")
     } else if until < to
         && replica.history.folder().trouble().is_some()
-        && until + SETTLED_SECONDS < now
+        && until + ARRIVING_SECONDS < now
     {
         Some(UNWRITTEN)
     } else if until < to && until + STALLED_SECONDS < now && ledger.hosts_after("").next().is_some()
