@@ -221,7 +221,8 @@ impl Manifest {
         only: Option<&JobKey>,
         files: &impl Files,
     ) -> Result<Account, Unreadable> {
-        let end = seconds.end.min(self.settled_until()).max(seconds.start);
+        // A task that has had no request vouches for a second just as that settles.
+        let end = seconds.end.min(self.settled_until().saturating_sub(1)).max(seconds.start);
         let start = self.first_kept(&seconds).unwrap_or(end).min(end);
         let names: Names = load(files, self.names)?;
         let named = names.0.iter().filter(|(_, named)| only.is_none_or(|only| named.name == *only));

@@ -182,7 +182,10 @@ pub async fn run(parts: Parts, mut evictions: mpsc::Receiver<Eviction>) -> anyho
         this.advance();
         this.parts.uplink.watched(this.keeper.told_through, this.parts.lifecycle.unconfirmed());
         this.parts.lifecycle.handle_watched(this.keeper.told_through);
-        this.parts.uplink.supervised(this.parts.lifecycle.supervised());
+        let supervised = this.parts.lifecycle.supervised();
+        this.parts
+            .uplink
+            .supervised(tailbound_wire::Supervised { ahead: latest.ahead(), ..supervised });
         // On a busy host the next event is always ready. Signals, timers and sockets share this thread.
         tokio::task::yield_now().await;
     }
@@ -229,7 +232,6 @@ impl Supervisor {
         if self.chores.is_multiple_of(CpuTime::INTERVAL.div_duration_f64(CHORE_INTERVAL) as u64) {
             self.report_cpu_times();
         }
-        self.parts.residents.copy_cpu_times();
         if self.chores.is_multiple_of(2) {
             self.keeper.send(Request::Heartbeat);
             self.parts.residents.expire_logs(clock::now());
@@ -466,7 +468,7 @@ impl Supervisor {
         let Parts { lifecycle, residents, uplink, metrics, prober, guard, folder, .. } =
             &mut self.parts;
         match action {
-            Action::Remember(memo) => residents.remember(task, *memo)?,
+            Action::Remember(memo) => residents.remember(task, *memo, uplink.clock())?,
             Action::Release { .. } => {
                 residents.ensure_watched(task, clock::now());
                 self.keeper.send(Request::Release(task));
@@ -513,7 +515,7 @@ impl Supervisor {
                         uplink.cpu_time(task, used);
                     }
                     if let Some((succeeded, cpu)) = lifecycle.batch_result(task).zip(cpu) {
-                        uplink.attempt(succeeded, cpu);
+                        guard.attempt(succeeded, cpu);
                     }
                     return Ok(true);
                 }

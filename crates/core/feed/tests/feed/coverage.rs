@@ -98,6 +98,29 @@ fn a_late_vouch_counts_only_with_the_spans_that_went_before_it() {
 }
 
 #[test]
+fn an_account_ends_where_a_task_with_no_requests_has_vouched() {
+    let mut fleet = Fleet::new(1, 1);
+
+    fleet.run(1250);
+    let mut coverage = Vec::new();
+    for round in 0..20 {
+        let second = fleet.second() - 1;
+        let closed = JobWindow { tasks: 1, ..JobWindow::empty(JOB, second) };
+        let vouched = JobWindow { measured: 1.0, ..JobWindow::empty(JOB, second - 3) };
+        let parts = [closed].into_iter().chain((round >= 3).then_some(vouched)).collect();
+        fleet.hosts[0].feed.push_sketches(fleet.now, Some(second), parts);
+        for _ in 0..20 {
+            fleet.run(50);
+            let account =
+                fleet.history.manifest.account(EPOCH..u64::MAX, None, &fleet.history).unwrap();
+            coverage.extend(account.services.iter().map(|it| it.2.coverage));
+        }
+    }
+    coverage.dedup();
+    assert_eq!(coverage, [1.0]);
+}
+
+#[test]
 fn a_long_window_that_has_just_ended_or_is_still_open_counts_its_missing_seconds() {
     let mut fleet = Fleet::new(1, 2);
     steady(&mut fleet, 20);

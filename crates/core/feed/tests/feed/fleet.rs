@@ -332,6 +332,8 @@ impl Fleet {
                 .for_each(|it| _ = sealer.handle_bundle(now, it));
             *next = after;
         }
+        let (job, promise) = ("web".parse().unwrap(), Promise { targets: Vec::new(), rate: 1 });
+        sealer.handle_services(second, [(JOB, &job, &promise)].into_iter());
         let lives = self.hosts.iter().zip(&self.lives);
         let lives = lives.map(|(host, seconds)| {
             (&host.hello.host, [Life { job: JOB, seconds: seconds.clone() }])

@@ -251,13 +251,13 @@ fn an_account_has_a_stopped_service_by_its_name_and_none_of_another_job_with_its
     for only in ["", "web"] {
         assert_eq!(
             read(&lone, only),
-            (EPOCH + 7..EPOCH + 107, 206, vec![("web".into(), 200 * REQUESTS)])
+            (EPOCH + 7..EPOCH + 106, 206, vec![("web".into(), 198 * REQUESTS)])
         );
     }
     assert_eq!(read(&lone, "other").2, []);
     lone.service = "other".parse().ok();
     lone.run(14);
-    assert_eq!(read(&lone, "").2, [("other".into(), 20 * REQUESTS)]);
+    assert_eq!(read(&lone, "").2, [("other".into(), 18 * REQUESTS)]);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use tailbound_feed::{
 use tailbound_history::{Inbox, Sealer, Totals};
 use tailbound_ledger::{Ledger, Standing};
 use tailbound_model::{HostName, Incarnation, Mono};
-use tailbound_planner::{Budgets, Fleet, Silences, Survey};
+use tailbound_planner::{Fleet, Overruns, Silences};
 
 use self::{
     lanes::Lanes,
@@ -54,7 +54,7 @@ pub struct Server {
     published: Ledger,
     ticks: u64,
     silences: Silences,
-    budgets: Budgets,
+    overruns: Overruns,
     inquiry: Option<endpoints::Inquiry>,
 }
 
@@ -90,7 +90,7 @@ impl Server {
             published: Ledger::default(),
             ticks: 0,
             silences: Silences::default(),
-            budgets: Budgets::default(),
+            overruns: Overruns::default(),
             inquiry: None,
         }
     }
@@ -176,7 +176,7 @@ impl Server {
             for (host, order) in self.breaches.poll(self.time.time().second(now)) {
                 self.view.tracker.send(&host, None, ToHost::Floor(order));
             }
-            self.keep_budgets(io, now);
+            self.note_overruns(io, now);
             self.list_endpoints(io, now);
         }
         if self.ticks.is_multiple_of(TICKS_PER_INQUIRY) {
@@ -203,13 +203,13 @@ impl Server {
         self.flush(io);
     }
 
-    fn keep_budgets(&mut self, io: &Io, now: Mono) {
-        let Some(second) = self.budgets.next_due(self.time.time().second(now)) else { return };
+    fn note_overruns(&mut self, io: &Io, now: Mono) {
+        let Some(second) = self.overruns.next_due(self.time.time().second(now)) else { return };
         let View { ledger, fleet, .. } = &mut self.view;
         let excerpt = io.history.manifest.excerpt(second..second + 1, None, &io.history);
         let excerpt = excerpt.expect("it has every file");
-        self.budgets.enter(&Survey { ledger, fleet, now }, |job| excerpt.of(job).series);
-        fleet.rations = self.budgets.rations().into();
+        self.overruns.enter(ledger, |job| excerpt.of(job).series);
+        fleet.in_breach = self.overruns.in_breach().into();
     }
 
     /// Applies what is committed, follows the leadership, and publishes assignments.

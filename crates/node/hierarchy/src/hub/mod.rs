@@ -103,6 +103,8 @@ struct Shared {
     clock: Mutex<FleetClock>,
     /// They count only while this is the cluster's only server.
     relay_clocks: Mutex<RelayClocks>,
+    /// When the first relay attached.
+    first_relay: std::sync::OnceLock<Mono>,
     is_only_server: AtomicBool,
     /// The latest start of each server that relays have told of.
     starts: Mutex<HashMap<HostName, Incarnation>>,
@@ -147,6 +149,7 @@ impl Hub {
             relay_clocks: Mutex::new(RelayClocks::new(
                 recorded.map_or(own, |wall| FleetTime::at(now, wall)),
             )),
+            first_relay: Default::default(),
             is_only_server: AtomicBool::new(false),
             starts: Mutex::default(),
             peers: peers.0,

@@ -1,8 +1,8 @@
-//! Drives the planner's [`Budgets`] from the merged sketches.
+//! Drives the planner's [`Overruns`] from the merged sketches.
 
 use std::{sync::Arc, time::Duration};
 
-use tailbound_planner::Budgets;
+use tailbound_planner::Overruns;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{figures, replica::Replica};
@@ -11,24 +11,23 @@ use crate::{figures, replica::Replica};
 const INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) async fn keep(replica: Arc<Replica>) {
-    let mut budgets = Budgets::default();
+    let mut overruns = Overruns::default();
     loop {
         sleep(INTERVAL).await;
-        let Some(second) = budgets.next_due(replica.hub.now().0 / 1000) else { continue };
+        let Some(second) = overruns.next_due(replica.hub.now().0 / 1000) else { continue };
         let replica = replica.clone();
         let entering = spawn_blocking(move || {
-            enter(&replica, &mut budgets, second);
-            budgets
+            enter(&replica, &mut overruns, second);
+            overruns
         });
-        budgets = entering.await.unwrap_or_default();
+        overruns = entering.await.unwrap_or_default();
     }
 }
 
-fn enter(replica: &Replica, budgets: &mut Budgets, second: u64) {
+fn enter(replica: &Replica, overruns: &mut Overruns, second: u64) {
     let (measurements, excerpt) =
         (&replica.measurements, figures::excerpt(replica, second..second + 1, None));
     let requests = |job| excerpt.of(job).series;
-    measurements.survey(&replica.applied(), |survey| budgets.enter(&survey, requests));
-    let rations = Arc::new(budgets.rations());
-    *measurements.rations.lock() = rations;
+    overruns.enter(&replica.applied(), requests);
+    *measurements.in_breach.lock() = Arc::new(overruns.in_breach());
 }
