@@ -91,6 +91,7 @@ The synthetic hosts vouch for their seconds at once. Real ones send many vouches
 |---|---|---|
 | The last 3 s have no coverage until they settle | Four tests of callers wait for the second that has just ended to be covered, as a user's script might. They never passed. Settling early while nobody owes a second gained 2 s, which was not enough, and one silent host would have undone it for every job | Each seal also writes the holes of the unsettled seconds, which the next seal replaces. The very last second stands on its host's word, as in 0.5 |
 | Lives come from the ledger alone | The ledger knows neither gateways nor what a router calls, so a dead gateway's callers would have looked covered | The books keep what each router last called, for 300 s. After that the ledger's silent proxies speak for it |
+| A router's calls are those of its host's latest delta | The first fault run found a second with 18 of about 37 calls at a coverage of 1. The next agent had listed no calls before the missed seconds were settled | Calls have lives too, which end only with the first second that is closed without them |
 | A life's start is worked out from the task's age | The cluster's own clock stands still without a leader, so a task that was granted just before an outage seemed to begin after it | The ledger keeps the starts and ends that are not settled yet. Any other live task began before the unsettled seconds |
 | The fullest server must lead for the import | A leader cannot choose its successor | The leader weighs every server's `history.redb`, and the fullest streams its own |
 | A new message for receipts | A relay of 0.5 would drop it | The old message has new fields. Without them it still confirms a prefix. A contributor's `holds` tells the leader that the whole path is new |
@@ -103,4 +104,39 @@ The synthetic hosts vouch for their seconds at once. Real ones send many vouches
 
 ## What remains
 
-@REMAINS@
+### What has been tried
+
+| Check | Result |
+|---|---|
+| A real rolling upgrade from 39a60e16 under load: three servers, two relays and a host, by hand, three times. One began with the relays and the host | Every server ended with exactly the requests that were sent: 3,475, 1,619 and 2,886. In the last two, every server answered throughout |
+| The five stored folders of earlier releases | The import gives the requests and attempts that 39a60e16 reports for them |
+| The tests of `feed`, `history` and `historian`; of callers, reports, history, coverage and stored data on real clusters; and `shown_history` | Pass at the last commit that changed code. So does Clippy |
+| About 180 more jobs of `cluster` and `peers`, chosen as those that read the history or restart servers; the tests of `hierarchy`; `codec`'s `released` | Passed at earlier commits, before the last merge |
+| The simulator | Passed before the last merge |
+| Fault runs | The first quarter failed once, which found the bug in routers' calls above, and passed after its fix. The second quarter passed |
+
+The machine's load was 50 to 180 on 32 CPUs throughout, so no run says anything about speed.
+
+### Before it is merged
+
+1. **Run every lane.** About 300 of the 514 jobs of `cluster` and `peers` have never run on this history, nor most crates' own tests, `lint` beyond Clippy, `known-bugs` or four of the six fault runs.
+   A seal is a log entry each second while there are hosts, which may disturb a test that expects a quiet log.
+2. **Trace two findings of the failed fault run** (seed 2), which its second run did not have. After `depot-power-loss`, 3,138 requests to the services failed. After `host-cut`, a hog had too few samples to be judged. Neither reads the history, and the machine was overloaded, but that is no proof.
+3. **The promise checker** has not run. In `tests/checker/promises.md`, "every server" must become "a majority".
+4. **Tests that went with the old history and have no like yet:** a full disk on a real small mount with three servers, a leader that hands over for it, a restore that keeps the folder's history, and an agent of 0.5 against the new leader, which only the runs by hand cover.
+   `feed/tests/feed/owing.rs` is covered by `planner/tests/decisions/lives.rs` and `history/tests/history/lone.rs`. The simulator's history has ideal disks, and its ledger stays at version 1, so it keeps no ended lives.
+5. **Someone who did not write it should check the changed tests** in `feed/tests/feed`. The seconds on both sides of an agent's restart now expect its tasks twice, so two hosts give a coverage of 2/3 where they gave 1/2 or 1.
+   Two tests now go on closing idle seconds, since only a later delta shows that one was lost. Two that asked for a coverage equal to the share counted now ask for at most that.
+
+### Known gaps
+
+- Until the last server is upgraded, an upgraded one shows no latency in `status` or `/metrics`, refuses `/incidents`, and as leader sees no service in breach when it places batch work. The same holds for the last while a majority's disks are full. Floors work in both cases.
+- The import needs as much free room as `history.redb` takes, and waits for it. Seconds that the old history had charged to a silent host keep a low coverage when that host delivers them.
+- What was on its way through a relay that died arrives after about 5 s, where it took 2.
+- Time can still go back (group 8 of the known bugs). Repeated seconds add up and lose coverage, but nothing logs a high-water mark yet.
+- `/incidents`, `top` and `why` decode every job's files on each call. At 10,000 services they will need a cache.
+
+### Then
+
+**Measure** with synthetic top relays before real servers, in an optimised build. None of the goals for 50,000 hosts has been measured on real servers. The leader's cost is the next limit.
+Half of what it writes is books, which could be written whole only every few seconds. A seal comes 0.6 s into each second, so a large cell's deltas may miss it, wait a second longer, and be spilled to their hosts' disks.
