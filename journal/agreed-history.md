@@ -112,14 +112,14 @@ The synthetic hosts vouch for their seconds at once. Real ones send many vouches
 | The five stored folders of earlier releases | The import gives the requests and attempts that 39a60e16 reports for them |
 | The tests of `feed`, `history` and `historian`; of callers, reports, history, coverage and stored data on real clusters; and `shown_history` | Pass at the last commit that changed code. So does Clippy |
 | About 180 more jobs of `cluster` and `peers`, chosen as those that read the history or restart servers; the tests of `hierarchy`; `codec`'s `released` | Passed at earlier commits, before the last merge |
-| The simulator | Passed before the last merge |
-| Fault runs | The first quarter failed once, which found the bug in routers' calls above, and passed after its fix. The second quarter passed |
+| The simulator | Passed at the first commit that servers ran. At the last it was stopped after 150 s, with 2 of its 9 tests passed and none failed |
+| Fault runs | The first quarter failed once, which found the bug in routers' calls above, and passed after its fix. The second quarter passed. The third was stopped by hand after 330 s, with no verdict; the others take about 290 s, so see whether it hangs |
 
 The machine's load was 50 to 180 on 32 CPUs throughout, so no run says anything about speed.
 
 ### Before it is merged
 
-1. **Run every lane.** About 300 of the 514 jobs of `cluster` and `peers` have never run on this history, nor most crates' own tests, `lint` beyond Clippy, `known-bugs` or four of the six fault runs.
+1. **Run every lane.** About 300 of the 514 jobs of `cluster` and `peers` have never run on this history, nor most crates' own tests, `lint` beyond Clippy, `known-bugs` or three of the six fault runs.
    A seal is a log entry each second while there are hosts, which may disturb a test that expects a quiet log.
 2. **Trace two findings of the failed fault run** (seed 2), which its second run did not have. After `depot-power-loss`, 3,138 requests to the services failed. After `host-cut`, a hog had too few samples to be judged. Neither reads the history, and the machine was overloaded, but that is no proof.
 3. **The promise checker** has not run. In `tests/checker/promises.md`, "every server" must become "a majority".
