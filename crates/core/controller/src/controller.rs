@@ -340,9 +340,18 @@ impl Controller {
 
     fn announce_shield(&mut self, now: Mono) {
         let Some(Shield { victim, .. }) = self.shield else { return };
-        for (&id, _) in self.jobs.iter().filter(|it| it.1.is_paced() && !it.1.is_light(Resource::Disk)) {
-            let text = || "its writes are paced on every host, for a service that may share their disk".into();
-            self.notices.post(now, (Topic::Shield, Some(id)), NoticeKind::Throttled(Some(victim)), text);
+        for (&id, _) in
+            self.jobs.iter().filter(|it| it.1.is_paced() && !it.1.is_light(Resource::Disk))
+        {
+            let text = || {
+                "its writes are paced on every host, for a service that may share their disk".into()
+            };
+            self.notices.post(
+                now,
+                (Topic::Shield, Some(id)),
+                NoticeKind::Throttled(Some(victim)),
+                text,
+            );
         }
     }
 

@@ -60,7 +60,8 @@ impl Shielding {
             }
         } else if self.rest == 0 {
             let mut late = bad.iter().filter_map(|id| survey.ledger.job(*id));
-            self.case = late.find(|job| waits_for_disk(survey, job)).and_then(|job| open(survey, job));
+            self.case =
+                late.find(|job| waits_for_disk(survey, job)).and_then(|job| open(survey, job));
         }
     }
 

@@ -37,7 +37,9 @@ fn a_shield_paces_writers_on_a_host_whose_own_services_do_not_wait_for_the_disk(
     let writer = world.add(DISK, 0.0);
     world.job(writer).is_buffered = true;
     let target = std::time::Duration::from_millis(16);
-    for shield in [Some(tailbound_wire::Shield { victim: tailbound_model::JobId(99), target }), None] {
+    for shield in
+        [Some(tailbound_wire::Shield { victim: tailbound_model::JobId(99), target }), None]
+    {
         world.controller.order_shield(shield);
         world.run(2.0);
         let flush = world.limits[&writer].writeback.map(|it| it.flush);
