@@ -50,7 +50,10 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
         let gap = unreachable as f64 + length - measured;
         let rate = requests as f64 / measured.min(busy as f64).max(1.0);
         let ceiling = (PEAK * gap * rate).ceil() as u64 + unread;
-        let is_whole = unreachable == 0 && promise["coverage"] == 1.0 && promise["unread"] == 0;
+        // Where every second is covered, the report's own word for a gap counts for nothing.
+        let is_covered = windows.len() as f64 == length && unmeasured == 0.0 && unread == 0;
+        let is_whole = unreachable == 0
+            && (is_covered || promise["coverage"] == 1.0 && promise["unread"] == 0);
         if most < missed
             || (lost as f64) < (unseen / busy.max(1) as f64).floor()
             || lost > if is_whole { 0 } else { ceiling }

@@ -96,3 +96,25 @@ fn a_report_has_no_verdict_only_if_seconds_without_requests_could_change_it() {
     assert!(is_caught(151, 2, 400, None) && is_caught(152, 1, 4000, None));
     assert!(is_caught(152, 2, 200, Some(true)) && is_caught(152, 0, 400, None));
 }
+
+#[test]
+fn a_report_cannot_claim_a_gap_that_none_of_its_seconds_has() {
+    let is_caught = |first_coverage: f64| {
+        let failed = broken(|story| {
+            for start in 0..150 {
+                let coverage = if start == 0 { first_coverage } else { 1.0 };
+                let window = json!({ "start": start, "count": 200, "coverage": coverage });
+                read(story, END + 1.0, "service", &window);
+            }
+            let promise = json!({
+                "job": "service", "requests": 30_000, "targets": [{ "missed": 0 }],
+                "bad_windows": 0, "kept": null, "misses": { "most": 400 }, "coverage": 0.993,
+                "unread": 0,
+            });
+            let report = json!({ "from": 0, "to": 150, "promises": [promise] });
+            story.answer(END + 2.0, Request::get("/v1/report"), 200, report);
+        });
+        failed.contains(&"reports")
+    };
+    assert!(is_caught(1.0) && !is_caught(0.0));
+}
