@@ -51,3 +51,8 @@ A control does not share a bad host or an uneven load, so those two excuses stay
 
 - VOU-3: with no `ready` check, one replica that kept dying failed `--wait`, and the version stayed. It now fails the version too, after a try on another host, as it would in the rollout.
 - `is_prolonged` stays. It decides what a log entry of cluster version 2 does, so it must outlive the upgrade from 0.5.0.
+
+## An independent trial
+
+A model that did not write it tried the control on real processes, once for each case: a version that fails a tenth of its requests, an outage, and an `apply`, `rollback`, `stop` and `scale` while the control ran.
+The `scale` in an outage rolled back the good version, since a new version number dropped the control. That is fixed, and the repeat kept the version. A suspect version that a later file replaces still counts as restorable.

@@ -1,6 +1,6 @@
 # A history that servers agree on
 
-**State.** The decisions are in `crates/core/history`, with their simulation. No server runs them yet. [What remains](#what-remains) lists the steps.
+**State.** The decisions are in `crates/core/history`, with their simulation. Servers run them at commit 8ff47723, which is not merged. [What remains](#what-remains) says why.
 
 **Problem.** Each server counts every bundle by itself, and hosts keep a delta until all servers have it. A server that falls behind copies a peer's
 whole memory, and gets the rest from hosts, unmerged. A resent second costs it about twenty times a live one, so at 50,000 hosts it
@@ -87,24 +87,17 @@ The synthetic hosts vouch for their seconds at once. Real ones send many vouches
 
 ## What remains
 
-In order. Steps 1 and 2 are built and tested at commit 9374cbb2, in the crate `node/historian`. That commit is an ancestor of the main branch, but its files were left out, so bring them in first with `git diff 3938a333 9374cbb2 | git apply -3`. Steps 3 and 4 then implement its trait `Cluster`.
+At commit 8ff47723 real servers run this history, and the old one is deleted. It has the import, the rolling upgrade, restores, full disks and the manual. Three rolling upgrades from 39a60e16 under load ended with exact counts.
+It was left out because about 300 tests of real clusters and three fault runs had not run on it, and nothing had been measured at scale. That commit is an ancestor of the main branch, without its changes. To bring them in:
 
-1. **Files and copying:** a folder, a protocol between servers, and the leader's and followers' loops. They need a new `Opening` on the feed's port.
-2. **The import** of `history.redb`, by the first leader, before its first seal. It has been tried only on the archive's stored fixture. Seconds that the old history had
-   already charged to a silent host stay at a low coverage when that host delivers them. Nothing deletes the old file yet.
-3. **The log.** Put the `Manifest` in the replicated state, and add a command for `Change` under cluster version 3. Propose with `propose_in`, beside the lanes.
-   Followers need a route by which the leader commits their fence. Add `core/history` to the sources of `codec/tests/released.rs`.
-4. **Lives.** The ledger must keep a released task's host, job and seconds until `Manifest::settled_until` has passed them, up to a bound. A life begins at the grant for an agent
-   that closes every second, and 2 s after `Running` for an older one, which is silent while idle.
-5. **Hosts.** Replace `feed`'s outbox by `Outbox`, and close every second, idle or not. Carry over the allowance, the dating of guessed deltas, `Lived` and the spill file.
-   Add `Receipt` to `ToHost`, and the `Way` to `Up`.
-6. **Relays** merge `Way::Again` apart from new deltas, by the second of their making, as `Backlog` does, within a limit in bytes. Probes must follow the leader's place in its inbox.
-7. **Reads.** `/latency`, `report` and `/incidents` confirm the quorum and read the manifest. `status`, the budget loop and `/metrics` take `Manifest::totals`.
-   The last 3 s have no coverage until they settle, so `status` must look that far back. Only the leader marks unreachable seconds, so a second with no leader has no mark.
-8. **The rolling upgrade.** Until version 3 is committed, an upgraded server confirms nothing, and asks an old peer for windows. Hosts keep their deltas meanwhile, for 85 minutes or more.
-   The server with the highest `Progress::admitted` must lead for the import, or what only the others have is left behind. After it, the leader answers an old agent with one old receipt for each server, and ignores its resends to followers.
-9. **A restore** has a manifest whose files are long gone. Save the manifest beside the files every minute, and have the restore adopt the folder's.
-10. **Full disks.** Give `next_chore` the least of `--history-size` and what a majority's disks can hold. A leader whose own disk is full must hand over, since upkeep reads its files.
-11. **Delete** `feed/src/hub` but for the tracker, hearing, breaches, names and cells; the hub's `refill`, `arrival`, `disk` and `peers`; and all of `archive` that writes. What reads it moves to `migration`.
-    Port the tests in `feed/tests` and `archive/tests`, and drive the new core from `lab/sim`. In the manual, "every server has it" becomes "a majority".
-12. **Measure** with synthetic top relays before real servers. The leader's cost is the next limit. Half of what it writes is books, which could be written whole only every few seconds.
+```sh
+git diff f436373c 8ff47723 | git apply -3
+```
+
+Its version of this page lists what was tried, what failed and what must come before a merge. The changelog will need these lines:
+
+- The servers agree on one latency history, kept as files in `history/`. Hosts keep a measurement until a majority has it.
+- The leader imports the fullest `history.redb` once the last server is upgraded, and each server then deletes its own. Leave as much free room as the file takes, and copy it first to be able to go back. Meanwhile an upgraded server's `status` shows no latency.
+- The metrics `server_history_bytes`, `server_missed_sketches_total` and `server_misdated_requests_total` are gone. The leader's `--history-size` applies to all servers.
+
+It deletes the mechanism behind LST-6, BST-8, CK-12, CK-16, HIS-3, K4, K3b, `late-sketches`, REC-1, OPR-8 and most of LIM-9.

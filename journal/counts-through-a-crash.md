@@ -46,3 +46,8 @@ Two losses are left that could be mended. An attempt is lost if the agent is kil
 
 In one run, three exporters sent 406,653 spans with retries, while their agent was killed 36 times and stopped 4 times at random moments. The only server was paused through ten of those restarts.
 The history had exactly 406,653. The file held 49 kB. The CPU that the stash takes was not measured.
+
+## An independent trial
+
+A model that did not write it killed an agent four times among 400 requests. All were counted, also when `/dev/shm` filled after the start. With `/dev/shm` full from the start, read-only, or holding a damaged file, 200, 0 and 51 were counted.
+The agent kept running each time, and `report` said `unknown`. It warned of the first two, and not of the damaged file.

@@ -184,7 +184,7 @@ Each changed check has a new forgery. The model that changed them is their only 
 |---|---|
 | 0.5.1's excuse in `members` | Too loose: it held before the removal was asked for, and read only the end of the output. Narrowed |
 | Its excuses in `endpoints` and `live_endpoints` | Too loose: the manual counts 7 s from the last other host's return, and neither did. Narrowed |
-| The fault runs' `reports` | Looser than in 0.5.0: a report could justify `unknown` by understating its own coverage. Still so. Where all its seconds are covered, the check could demand exact bounds, but the one fault run of that change ended before it read a report |
+| The fault runs' `reports` | Looser than in 0.5.0: a report could justify `unknown` by understating its own coverage. Still so. Where all its seconds are covered, the check could demand exact bounds, but the one fault run of that change, 44381a2d, ended before it read a report |
 | The revocation in the test `without_relays_and_across_a_servers_restart_every_endpoint_stays` | Every list is still compared. But it no longer shows that a lone server answers after a restart with its relay dead, since that server now waits for a witness |
 
 ### The new drills

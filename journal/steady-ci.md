@@ -46,3 +46,6 @@ The product was right to doubt a request whose bounds lay on both sides of its t
 **A power-cut test** read the history of a lone server whose relay was dead. Such a server now [waits for its witnesses](witnesses.md), so the test revokes the relay first. **Three tests of process controls** need bash, which the emulated machine lacked.
 
 **A dashboard that no browser opens.** A browser test failed with `ERR_UNSAFE_PORT`, since `dev` had drawn port 10080 for a server. Browsers refuse about eighty ports, of which only that one lay in `dev`'s range. A user would have met it once in 6,000 servers. The range now starts above it.
+
+**Fault runs on a machine with a load of over 100.** Four runs of the first quarter and one short run failed while compilers shared their CPUs. In the short run, other programs had 98% of the one CPU on which a batch task waited to start.
+The quarters broke the checks of failed requests, figures and history, or had no samples of a hog, and their recorders stalled for up to 1.4 s. Starvation is inferred for those. The same quarter passed on CPUs of its own.
