@@ -49,3 +49,6 @@ The product was right to doubt a request whose bounds lay on both sides of its t
 
 **Fault runs on a machine with a load of over 100.** Four runs of the first quarter and one short run failed while compilers shared their CPUs. In the short run, other programs had 98% of the one CPU on which a batch task waited to start.
 The quarters broke the checks of failed requests, figures and history, or had no samples of a hog, and their recorders stalled for up to 1.4 s. Starvation is inferred for those. The same quarter passed on CPUs of its own.
+
+**A 429 after a long split.** The last quarter failed its `refusals` check once, with all 32 CPUs busy. When the five-minute split healed, the returning server released about 150 reads that had waited for the leader, while it took in the history that it had missed.
+They were answered in bursts, with gaps of up to 0.25 s, and one waited over 2 s for a reader thread. Each read of a job takes the history's lock on such a thread, which is the likely cause. Reads that need no lock paused too, so a shortage of CPU may be instead. It is not fixed, and the check is unchanged. [The new history](agreed-history.md) has no such backlog.
