@@ -75,3 +75,8 @@ Runs this short cut off most of the work, and weigh the first seconds heavily. T
 - Most of their bad seconds hit several services at once, two or three times a run, hedged ones included. That points at something shared: the gateway, the kernel or the machine. It was not traced. One run of 39a60e16 had such a second too.
 - The rest came in the first 4 s, when about ten added replicas start beside the first batch tasks. In seed 3, `login`'s p99 over the whole run was 685 ms. Starting replicas at a low CPU weight, or holding batch work back until they are warm, was not tried.
 - Some services still widened 2 to 3 s after the batch work came, and in seed 3 `ledger` took two steps.
+
+### A repeat that was void
+
+A repeat with the merged build, 2337c599, and runs of 60 s had a void calibration, with own p99s of 8 to 20 times the usual. So all ten of its runs are void: three of each build, three of `pools=6` and one of `idle`.
+The new build finished 124, 234 and 192 CPU seconds, and 39a60e16 137, 105 and 396. Other tenants took 4 to 28% of the hosts' time, and the luckier build finished more in two pairs of three. So the gain above is not confirmed.
