@@ -52,3 +52,9 @@ The quarters broke the checks of failed requests, figures and history, or had no
 
 **A 429 after a long split.** The last quarter failed its `refusals` check once, with all 32 CPUs busy. When the five-minute split healed, the returning server released about 150 reads that had waited for the leader, while it took in the history that it had missed.
 They were answered in bursts, with gaps of up to 0.25 s, and one waited over 2 s for a reader thread. Each read of a job takes the history's lock on such a thread, which is the likely cause. Reads that need no lock paused too, so a shortage of CPU may be instead. It is not fixed, and the check is unchanged. [The new history](agreed-history.md) has no such backlog.
+
+**The recovery run was short of CPU again** ([LCI-2](bugs/LCI-2.md)). On eight CPUs, the promises of its first four clusters did not hold again within 120 s, and API calls slowed from 17 to 400 ms. The overloaded services then started threads until the machine had no process ids left, which failed every test beside it.
+A repeat, alone, had not finished those four after 150 s, where they take about 65. Three runs side by side, on eight CPUs each, were as slow: this build, one without the new sizing, and 064f6d78, which had passed twice. None had idle CPU.
+So that machine was too slow for eight CPUs, and whether the newer builds also cost more was not measured. The run has a phase to itself, and now gets 16 CPUs. Its events, seeds, limits and checks are unchanged.
+
+**A test of shared memory** failed once, while 30 GB of other tmpfs files were being freed. The agent reads the whole machine's shared memory, so that is the likely cause.
