@@ -55,6 +55,6 @@ They were answered in bursts, with gaps of up to 0.25 s, and one waited over 2 s
 
 **The recovery run was short of CPU again** ([LCI-2](bugs/LCI-2.md)). On eight CPUs, the promises of its first four clusters did not hold again within 120 s, and API calls slowed from 17 to 400 ms. The overloaded services then started threads until the machine had no process ids left, which failed every test beside it.
 A repeat, alone, had not finished those four after 150 s, where they take about 65. Three runs side by side, on eight CPUs each, were as slow: this build, one without the new sizing, and 064f6d78, which had passed twice. None had idle CPU.
-So that machine was too slow for eight CPUs, and whether the newer builds also cost more was not measured. The run has a phase to itself, and now gets 16 CPUs. Its events, seeds, limits and checks are unchanged.
+So that machine was too slow for eight CPUs, and whether the newer builds also cost more was not measured. We gave the run 16 CPUs, and undid that: a second model found that it could then hide a doubling of the product's CPU time. The test is unchanged, so a slow machine can still fail it.
 
 **A test of shared memory** failed once, while 30 GB of other tmpfs files were being freed. The agent reads the whole machine's shared memory, so that is the likely cause.
