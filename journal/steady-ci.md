@@ -55,6 +55,8 @@ They were answered in bursts, with gaps of up to 0.25 s, and one waited over 2 s
 
 **The recovery run was short of CPU again** ([LCI-2](bugs/LCI-2.md)). On eight CPUs, the promises of its first four clusters did not hold again within 120 s, and API calls slowed from 17 to 400 ms. The overloaded services then started threads until the machine had no process ids left, which failed every test beside it.
 A repeat, alone, had not finished those four after 150 s, where they take about 65. Three runs side by side, on eight CPUs each, were as slow: this build, one without the new sizing, and 064f6d78, which had passed twice. None had idle CPU.
-So that machine was too slow for eight CPUs, and whether the newer builds also cost more was not measured. We gave the run 16 CPUs, and undid that: a second model found that it could then hide a doubling of the product's CPU time. The test is unchanged, so a slow machine can still fail it.
+So that machine was probably too slow for eight CPUs, and whether the newer builds also cost more was not measured. We gave the run 16 CPUs, and undid that: a second model found that it could then hide a doubling of the product's CPU time. The test is unchanged, so a slow machine can still fail it.
+Two more runs, each alone on a cleaned machine, were stopped after 165 to 175 s with their first four clusters unfinished. By then a full build took 7.5 minutes, against 3.6 two hours before. The run has not passed since the sizing, the shedding and the other changes were merged, though it passed on two of their branches.
+A profile was flat: the agents' `guard` threads took 17%, and the kernel about 40%, with `tcp_diag_dump` at 4.6%. The next step is to compare the CPU time of this build and 064f6d78, each alone.
 
 **A test of shared memory** failed once, while 30 GB of other tmpfs files were being freed. The agent reads the whole machine's shared memory, so that is the likely cause.
