@@ -60,3 +60,6 @@ Two more runs, each alone on a cleaned machine, were stopped after 165 to 175 s 
 A profile was flat: the agents' `guard` threads took 17%, and the kernel about 40%, with `tcp_diag_dump` at 4.6%. The next step is to compare the CPU time of this build and 064f6d78, each alone.
 
 **A test of shared memory** failed once, while 30 GB of other tmpfs files were being freed. The agent reads the whole machine's shared memory, so that is the likely cause.
+
+**Two more fault runs failed on that slow machine,** side by side, and neither is traced. The second quarter gave up on its bulky writes after 60 s, which usually take about 25. The short run had one second at a coverage of 0.996 after `depot-power-loss`.
+That looks like the second at 0.995 above, but this build also calls three more kinds of request unknown, so rule those out first.
