@@ -1,11 +1,17 @@
 //! Samples hosts' tasks from `/proc` and the cgroup files, asking the product nothing.
 
 use std::{
-    collections::BTreeMap,
-    fs,
-    os::unix::fs::MetadataExt,
+    collections::{BTreeMap, HashMap},
+    fs::{self, File},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{FileExt, MetadataExt},
+    },
     path::{Path, PathBuf},
-    sync::mpsc::{self, RecvTimeoutError},
+    sync::{
+        LazyLock,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -23,16 +29,18 @@ const FIRST_TASK_UID: u32 = 1_879_048_192;
 const CGROUPS: &str = "/sys/fs/cgroup";
 const SCHED_IDLE: &str = "5";
 
-/// Each cgroup file that can hold a task back, and how it starts when it does not.
-const UNRESTRAINED: [(&str, Option<&str>); 8] = [
-    ("cpu.cfs_quota_us", Some("-1")),
-    ("cpu.max", Some("max")),
-    ("cpu.idle", Some("0")),
-    ("cgroup.freeze", Some("0")),
-    ("freezer.state", Some("THAWED")),
-    ("blkio.throttle.read_bps_device", None),
-    ("blkio.throttle.write_bps_device", None),
-    ("io.max", None),
+/// Each cgroup file that can hold a task back: its controller of cgroup v1 (none for v2), its name,
+/// and how it starts when it does not.
+const UNRESTRAINED: [(&str, &str, Option<&str>); 9] = [
+    ("cpu", "cpu.cfs_quota_us", Some("-1")),
+    ("cpu", "cpu.idle", Some("0")),
+    ("freezer", "freezer.state", Some("THAWED")),
+    ("blkio", "blkio.throttle.read_bps_device", None),
+    ("blkio", "blkio.throttle.write_bps_device", None),
+    ("", "cpu.max", Some("max")),
+    ("", "cpu.idle", Some("0")),
+    ("", "cgroup.freeze", Some("0")),
+    ("", "io.max", None),
 ];
 
 /// Samples until it is dropped.
@@ -48,6 +56,7 @@ impl Witness {
         journal: Journal,
     ) -> Result<Self> {
         ensure!(rustix::process::geteuid().is_root(), "only root can look into tasks");
+        tailbound_transport::daemon::raise_file_limit()?;
         let by_network = hosts.into_iter().map(|(host, namespace)| {
             let network = fs::metadata(namespace).context("finding the host's network")?;
             Ok((network.ino(), host.clone()))
@@ -55,8 +64,9 @@ impl Witness {
         let hosts: BTreeMap<u64, String> = by_network.collect::<Result<_>>()?;
         let (stop, stopped) = mpsc::channel();
         let thread = thread::spawn(move || {
+            let mut groups = Groups::default();
             while stopped.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                sample(&hosts, &journal);
+                sample(&hosts, &mut groups, &journal);
             }
         });
         Ok(Self { stop, thread: Some(thread) })
@@ -73,7 +83,7 @@ impl Drop for Witness {
 
 /// All processes are listed before any is examined. Otherwise one sample could hold a task, and the
 /// successor that started after its end.
-fn sample(hosts: &BTreeMap<u64, String>, journal: &Journal) {
+fn sample(hosts: &BTreeMap<u64, String>, groups: &mut Groups, journal: &Journal) {
     let began = Instant::now();
     let entries = Vec::from_iter(fs::read_dir("/proc").into_iter().flatten().flatten());
     let is_task =
@@ -82,13 +92,13 @@ fn sample(hosts: &BTreeMap<u64, String>, journal: &Journal) {
         Some((fs::metadata(entry.path().join("ns/net")).ok()?.ino(), entry.path()))
     }));
     for (network, host) in hosts {
-        let mut groups = Groups::default();
         let ours = tasks.iter().filter(|(its, _)| its == network);
-        let tasks = ours.filter_map(|(_, folder)| examine(folder, &mut groups)).collect();
+        let tasks = ours.filter_map(|(_, folder)| examine(folder, groups)).collect();
         if began.elapsed() < LONGEST_SCAN {
             journal.log(Entry::Sample { host: host.clone(), tasks });
         }
     }
+    groups.end_sample();
 }
 
 /// `None` if the process is no task, or has just ended.
@@ -117,40 +127,70 @@ fn examine(folder: &Path, groups: &mut Groups) -> Option<Process> {
     })
 }
 
-/// What holds back each cgroup that this sample has read. Tasks share most of their ancestors.
+/// The cgroups' settings. Their files stay open between samples, since finding a file costs far more than reading it.
 #[derive(Default)]
-struct Groups(BTreeMap<PathBuf, Vec<String>>);
+struct Groups {
+    files: HashMap<PathBuf, File>,
+    /// What this sample has found in each file. Tasks share most of their ancestors.
+    read: HashMap<PathBuf, Option<String>>,
+}
 
 impl Groups {
     /// Looks at the task's groups and their parents, as far up as the product made them.
     fn restraint(&mut self, memberships: &str) -> Option<String> {
-        let groups: Vec<PathBuf> = memberships.lines().filter_map(group_folder).collect();
-        let made = groups.iter().flat_map(|group| group.ancestors()).filter(|group| {
-            group.iter().any(|part| part.to_string_lossy().starts_with("tailbound-"))
-        });
-        let restraints = made.flat_map(|group| {
-            self.0.entry(group.to_owned()).or_insert_with(|| restraints(group)).clone()
-        });
+        let mut restraints = Vec::new();
+        for (controllers, folder) in memberships.lines().filter_map(group_folder) {
+            let own = UNRESTRAINED.iter().filter(|it| controllers.split(',').any(|of| of == it.0));
+            let made = folder.ancestors().take_while(|group| {
+                group.iter().any(|part| part.as_bytes().starts_with(b"tailbound-"))
+            });
+            for group in made {
+                let is_task = group.file_name()?.as_bytes().starts_with(b"task-");
+                for &(_, name, free) in own.clone() {
+                    let Some(setting) = self.setting(group.join(name)) else { continue };
+                    if setting.split_whitespace().next() != free {
+                        restraints.push(match name {
+                            "cpu.idle" if is_task => LAST_OF_ITS_CLASS.to_owned(),
+                            _ => format!("{name}={}", setting.trim()),
+                        });
+                    }
+                }
+            }
+        }
         // That one may be excused, so it must hide no other.
-        restraints.min_by_key(|restraint| restraint == LAST_OF_ITS_CLASS)
+        restraints.into_iter().min_by_key(|restraint| restraint == LAST_OF_ITS_CLASS)
+    }
+
+    fn setting(&mut self, path: PathBuf) -> Option<&str> {
+        let setting = self.read.entry(path).or_insert_with_key(|path| {
+            // The file of a group that was removed fails to read, even if a new group has its name.
+            self.files.get(path).and_then(contents).or_else(|| {
+                let file = File::open(path).ok()?;
+                let setting = contents(&file);
+                self.files.insert(path.clone(), file);
+                setting
+            })
+        });
+        setting.as_deref()
+    }
+
+    fn end_sample(&mut self) {
+        self.files.retain(|path, _| self.read.contains_key(path));
+        self.read.clear();
     }
 }
 
-fn restraints(group: &Path) -> Vec<String> {
-    let restraints = UNRESTRAINED.into_iter().filter_map(|(name, free)| {
-        let setting = fs::read_to_string(group.join(name)).ok()?;
-        let is_task = group.file_name()?.to_str()?.starts_with("task-");
-        (setting.split_whitespace().next() != free).then(|| match name {
-            "cpu.idle" if is_task => LAST_OF_ITS_CLASS.to_owned(),
-            _ => format!("{name}={}", setting.trim()),
-        })
-    });
-    restraints.collect()
+fn contents(file: &File) -> Option<String> {
+    let mut bytes = [0; 256];
+    let length = file.read_at(&mut bytes, 0).ok()?;
+    Some(String::from_utf8_lossy(&bytes[..length]).into_owned())
 }
 
-fn group_folder(membership: &str) -> Option<PathBuf> {
+/// The controllers and the folder that a line of `/proc/PID/cgroup` names.
+fn group_folder(membership: &str) -> Option<(&str, PathBuf)> {
+    static IS_HYBRID: LazyLock<bool> =
+        LazyLock::new(|| Path::new(CGROUPS).join("unified").exists());
     let (controllers, path) = membership.split_once(':')?.1.split_once(":/")?;
-    let unified = Path::new(CGROUPS).join("unified");
-    let is_hybrid = controllers.is_empty() && unified.exists();
-    Some(if is_hybrid { unified } else { Path::new(CGROUPS).join(controllers) }.join(path))
+    let hierarchy = if controllers.is_empty() && *IS_HYBRID { "unified" } else { controllers };
+    Some((controllers, Path::new(CGROUPS).join(hierarchy).join(path)))
 }

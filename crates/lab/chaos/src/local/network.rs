@@ -19,6 +19,8 @@ impl Network {
     pub fn build(nodes: &[String]) -> Result<Self> {
         execute("ip", "link set lo up".split(' '))?;
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+        // Each node gets a table of sockets to itself. Otherwise every agent walks the whole machine's.
+        fs::write("/proc/sys/net/ipv4/tcp_child_ehash_entries", "32768")?;
         nft(
             "add table ip chaos; add chain ip chaos cuts { type filter hook forward priority 0; }",
         )?;
