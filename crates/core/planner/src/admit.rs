@@ -97,7 +97,11 @@ impl Planner {
             let mut command = self.admit(survey.of(&ledger), request, if_version, key);
             if !matches!(
                 command.changes[..],
-                [Change::Job(JobChange::Refuse { .. }) | Change::Job(JobChange::RefuseRoom { .. })]
+                [Change::Job(
+                    JobChange::Refuse { .. }
+                        | JobChange::RefuseRoom { .. }
+                        | JobChange::RefuseQuota { .. }
+                )]
             ) {
                 command.changes.insert(0, Change::Job(JobChange::Revive(name.clone())));
             }
@@ -111,13 +115,13 @@ impl Planner {
             }
             _ => self.plan(&survey, request, job),
         };
+        let unseen = survey.ledger.version().index;
         let refuse = |refusal| match (request.job().cloned(), refusal) {
             (Some(job), Refusal::NoRoom(no_room)) => {
-                vec![Change::Job(JobChange::RefuseRoom {
-                    job,
-                    no_room,
-                    unseen: survey.ledger.version().index,
-                })]
+                vec![Change::Job(JobChange::RefuseRoom { job, no_room, unseen })]
+            }
+            (Some(job), Refusal::OverQuota(reason)) if survey.ledger.cluster_version() >= 3 => {
+                vec![Change::Job(JobChange::RefuseQuota { job, reason, unseen })]
             }
             (job, refusal) => {
                 // A job's events tell of its file's refusals, and not of mistaken commands or lost races.

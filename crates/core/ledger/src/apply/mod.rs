@@ -204,12 +204,24 @@ impl Ledger {
 
     /// Whether an earlier entry, from index `first` on, freed room on a host that now fits `size`.
     pub(crate) fn has_freed(&self, size: Resources, first: u64) -> bool {
-        let events = self.events_from(0, |_| true).rev().take_while(|event| event.index >= first);
-        let freeing = events.filter(|event| {
-            event.index < self.version.index
-                && matches!(event.kind, EventKind::Released | EventKind::Budget)
-        });
+        let freeing = self
+            .events_since(first)
+            .filter(|event| matches!(event.kind, EventKind::Released | EventKind::Budget));
         let mut hosts = freeing.filter_map(|event| self.host_named(event.host.as_ref()?.as_str()));
         hosts.any(|host| size.fits(host.free()))
+    }
+
+    /// Whether an earlier entry, from index `first` on, may have lowered what `team` holds of its quota.
+    pub(crate) fn has_relieved(&self, team: &str, first: u64) -> bool {
+        self.events_since(first).any(|event| match event.kind {
+            EventKind::Released => event.job.is_some_and(|job| job.team() == team),
+            kind => kind == EventKind::HostLost,
+        })
+    }
+
+    /// The events of earlier entries, from index `first` on.
+    fn events_since(&self, first: u64) -> impl Iterator<Item = Event> {
+        let events = self.events_from(0, |_| true).rev().take_while(move |it| it.index >= first);
+        events.filter(|event| event.index < self.version.index)
     }
 }

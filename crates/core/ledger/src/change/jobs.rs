@@ -50,6 +50,9 @@ pub enum JobChange {
     Promote { job: JobId, version: u32, reason: String },
     /// Records that a client runs `command` in one of the job's tasks, and answers with that task.
     Exec { job: JobId, task: Option<TaskId>, command: String },
+    /// Refuses `job` for its team's quota, and conflicts if an entry from index `unseen` on may have
+    /// lowered what the team holds.
+    RefuseQuota { job: JobKey, reason: String, unseen: u64 },
 }
 
 impl JobChange {
@@ -73,6 +76,7 @@ impl JobChange {
             | Self::Refuse { .. }
             | Self::Revive(_)
             | Self::RefuseRoom { .. }
+            | Self::RefuseQuota { .. }
             | Self::Expect(_) => (None, [None; 2]),
         }
     }
@@ -99,6 +103,12 @@ impl JobChange {
             }
             Self::RefuseRoom { job, no_room, .. } => {
                 return Err(ledger.refuse(Some(job), Refusal::NoRoom(no_room.clone())));
+            }
+            Self::RefuseQuota { job, unseen, .. } if ledger.has_relieved(job.team(), *unseen) => {
+                return Err(Conflict::Premise.into());
+            }
+            Self::RefuseQuota { job, reason, .. } => {
+                return Err(ledger.refuse(Some(job), Refusal::OverQuota(reason.clone())));
             }
             Self::StopJob(job) => {
                 receipt.unchanged = !ledger.stop_job(*job)?;

@@ -1,7 +1,7 @@
 //! What a team's quota refuses, and what it never does; and what teams do not learn of each other.
 
 use tailbound_ledger::{
-    Afterwards, Change, JobChange, Outcome, Refusal, Rollout, Setting, TeamChange,
+    Afterwards, Change, Conflict, JobChange, Outcome, Refusal, Rollout, Setting, TeamChange,
 };
 use tailbound_model::{Memory, Millicores};
 use tailbound_planner::Request;
@@ -569,4 +569,25 @@ fn a_file_that_is_refused_leaves_one_event_whatever_the_cause() {
             assert!(text.starts_with(job) && text.contains(cause), "{text}");
         }
     }
+}
+
+#[test]
+fn a_refusal_that_the_teams_own_release_has_overtaken_is_planned_again() {
+    let mut world = World::new(1, 8.0);
+    world.set_team("pay", &[cores(2)]);
+    world.accept(&reserved("db v1", 1, 2));
+    world.accept("other v1; class = 'reserved'");
+    world.run(5);
+    let cache = submit(&reserved("cache v1", 1, 2));
+
+    world.request(Request::Stop { job: "other".parse().unwrap() });
+    let refusal = world.plan(&cache);
+    world.hear_from("h1");
+    assert!(matches!(world.commit(refusal), Outcome::Refused(Refusal::OverQuota(_))));
+
+    world.request(Request::Stop { job: "pay/db".parse().unwrap() });
+    let refusal = world.plan(&cache);
+    world.hear_from("h1");
+    assert_eq!(world.commit(refusal), Outcome::Conflict(Conflict::Premise));
+    world.allow(cache);
 }
