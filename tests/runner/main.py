@@ -23,6 +23,7 @@ PHASES = {"deterministic": None, "sockets": None, "machines": None, "clusters": 
 LOGS = plan.TARGET / "test-logs"
 # The thousands of tests that pass more quickly than this are only counted.
 NOTABLE_SECONDS = 1
+GIST_LINES, GIST_COLUMNS = 8, 240
 # What `tailbound_patience` prints after a wait that used over a third of its limit.
 THIN_MARGIN = re.compile(r"thin margin: waited ([\d.]+) s of ([\d.]+) s for (.*)")
 
@@ -42,7 +43,8 @@ def choose(lanes: list[str], filters: list[str], public: Path) -> list[Job]:
 
 
 def line(outcome: Outcome) -> str:
-    return f"{'FAIL' if outcome.failure else 'ok':4} {outcome.seconds:6.1f} s  {outcome.job.lane:10} {outcome.job.name}"
+    cores = f" ({outcome.cores:.1f} of {outcome.job.cores} cores)" if outcome.job.cores else ""
+    return f"{'FAIL' if outcome.failure else 'ok':4} {outcome.seconds:6.1f} s  {outcome.job.lane:10} {outcome.job.name}{cores}"
 
 
 def run_in_phases(jobs: list[Job]) -> Iterator[Outcome]:
@@ -65,6 +67,12 @@ def thin_margins(outcome: Outcome) -> Iterator[tuple[float, float, str]]:
         yield outcome.seconds, outcome.timeout, f"{outcome.job.name}: the whole job"
 
 
+def gist(outcome: Outcome) -> list[str]:
+    """The start of a failed test's message, for a reader who sees only the end of the output."""
+    message = outcome.log.read_text(errors="replace").partition(" panicked at ")[2]
+    return [line[:GIST_COLUMNS] for line in message.splitlines()[:GIST_LINES]]
+
+
 def report(outcomes: list[Outcome], planned: int, seconds: float) -> None:
     failed = [outcome for outcome in outcomes if outcome.failure]
     for outcome in failed:
@@ -80,7 +88,7 @@ def report(outcomes: list[Outcome], planned: int, seconds: float) -> None:
             print(f"{lane:10} {len(own):5} {held:11.0f} {max(it.seconds for it in own):10.0f}")
     print(f"\nThat took {seconds:.0f} s on {len(os.sched_getaffinity(0))} CPUs. Each job's output is in {LOGS}.")
     for outcome in failed:
-        print(f"{line(outcome)}: {outcome.failure}")
+        print(f"{line(outcome)}: {outcome.failure}", *gist(outcome), sep="\n    ")
     print(f"{len(outcomes) - len(failed)} passed, {len(failed)} failed, {planned - len(outcomes)} not run")
 
 
