@@ -95,14 +95,7 @@ impl Planner {
             request.job().and_then(|name| Some((name, survey.ledger.revived(name.as_str())?)));
         if let Some((name, ledger)) = revived {
             let mut command = self.admit(survey.of(&ledger), request, if_version, key);
-            if !matches!(
-                command.changes[..],
-                [Change::Job(
-                    JobChange::Refuse { .. }
-                        | JobChange::RefuseRoom { .. }
-                        | JobChange::RefuseQuota { .. }
-                )]
-            ) {
+            if !command.is_refusal() {
                 command.changes.insert(0, Change::Job(JobChange::Revive(name.clone())));
             }
             return command;

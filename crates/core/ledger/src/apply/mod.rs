@@ -58,7 +58,9 @@ impl Ledger {
             {
                 self.erased_at = index;
             }
-            as_drafted &= !matches!(outcome, Outcome::Conflict(_));
+            // Later commands were planned on a ledger that a refusal had left as it was.
+            as_drafted &= !matches!(outcome, Outcome::Conflict(_))
+                || command.is_refusal() && self.cluster_version() >= 3;
             outcome
         });
         let outcomes = outcomes.collect();

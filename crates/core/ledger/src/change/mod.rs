@@ -41,6 +41,17 @@ pub struct Command {
     pub changes: Vec<Change>,
 }
 
+impl Command {
+    /// Whether all that it does is to refuse a client's request.
+    pub fn is_refusal(&self) -> bool {
+        use JobChange::{Refuse, RefuseQuota, RefuseRoom};
+        matches!(
+            self.changes[..],
+            [Change::Job(Refuse { .. } | RefuseRoom { .. } | RefuseQuota { .. })]
+        )
+    }
+}
+
 impl From<Change> for Command {
     fn from(change: Change) -> Self {
         Self { key: None, by: None, changes: vec![change] }

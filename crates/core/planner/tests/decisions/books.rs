@@ -107,6 +107,21 @@ fn a_refusal_that_a_release_has_overtaken_is_planned_again() {
 }
 
 #[test]
+fn an_overtaken_refusal_does_not_undo_the_requests_behind_it() {
+    let mut world = World::new(1, 4.0);
+    world.accept("a a; promise; cpu = 3");
+    world.request(Request::Stop { job: "a".parse().unwrap() });
+    let draft =
+        world.plan_together(&["b b; promise; cpu = 2", "c c; promise; cpu = 1"].map(submit));
+    world.hear_from("h1");
+    let outcomes = world.propose(draft);
+    assert!(
+        matches!(outcomes[..], [Outcome::Conflict(Conflict::Premise), Outcome::Accepted(_)]),
+        "{outcomes:?}"
+    );
+}
+
+#[test]
 fn a_budget_follows_a_smaller_host_down_only_as_tasks_end() {
     let mut world = World::new(1, 4.0);
     world.accept("a a; class = 'reserved'; cpu = 3");
