@@ -1,10 +1,10 @@
 # A history that servers agree on
 
-**State.** The decisions are in `crates/core/history`, with their simulation. Servers run them at commit 8ff47723, which is not merged. [What remains](#what-remains) says why.
+**State.** Servers run it, and the old history is deleted. It has not been measured at scale. [What remains](#what-remains) lists the rest.
 
-**Problem.** Each server counts every bundle by itself, and hosts keep a delta until all servers have it. A server that falls behind copies a peer's
-whole memory, and gets the rest from hosts, unmerged. A resent second costs it about twenty times a live one, so at 50,000 hosts it
-[never caught up](an-hour-at-fifty-thousand.md). Servers that counted different deltas must be joined, and a join can only keep the fuller cell.
+**Problem.** Up to release 0.5, each server counted every bundle by itself, and hosts kept a delta until all servers had it. A server that fell behind copied a peer's
+whole memory, and got the rest from hosts, unmerged. A resent second cost it about twenty times a live one, so at 50,000 hosts it
+[never caught up](an-hour-at-fifty-thousand.md). Servers that counted different deltas had to be joined, and a join could only keep the fuller cell.
 That one cause is behind LST-6, BST-8, CK-12, CK-16, HIS-3, K4, K3b, `late-sketches`, and what is left of REC-1 and OPR-8.
 
 ## Options
@@ -67,7 +67,7 @@ verdicts read from a rollup that lacked late seconds. No test had rolled an hour
 
 These are from one run of an unoptimised build (`opt-level = 1`) on a busy machine, so only their ratios mean much.
 
-| | Today, on every server | New, on the leader | New, on a follower |
+| | 0.5, on every server | New, on the leader | New, on a follower |
 |---|--:|--:|--:|
 | Steady | 733 ms, without its disk | 579 ms | 2 ms |
 | Decoding bundles and watching for breaches, if not included above | 27 ms | 27 ms | 198 ms |
@@ -81,23 +81,62 @@ Each server writes 10.4 MB a second, of which about half is the books. The leade
 encode every cell. The gain is in the followers and in recovery.
 
 At 9374cbb2, a server with an empty disk copied 60 s of 10,000 services, 250 MB, over TLS on loopback, and synced it. Three runs of the same kind of build took 0.74 to 0.95 s,
-which is 63 to 81 times real time (`cargo bench -p tailbound-historian`). Today a server catches up at 0.15 times. No optimised build has been timed.
+which is 63 to 81 times real time (`cargo bench -p tailbound-historian`). In 0.5 a server catches up at 0.15 times. No optimised build has been timed.
 
 The synthetic hosts vouch for their seconds at once. Real ones send many vouches a second later, which relays do not merge.
 
+## What real servers changed in the design
+
+| First plan | What we found | Now |
+|---|---|---|
+| The last 3 s have no coverage until they settle | Four tests of callers wait for the second that has just ended to be covered, as a user's script might. They never passed. Settling early while nobody owes a second gained 2 s, which was not enough, and one silent host would have undone it for every job | Each seal also writes the holes of the unsettled seconds, which the next seal replaces. The very last second stands on its host's word, as in 0.5 |
+| Lives come from the ledger alone | The ledger knows neither gateways nor what a router calls, so a dead gateway's callers would have looked covered | The books keep what each router last called, for 300 s. After that the ledger's silent proxies speak for it |
+| A router's calls are those of its host's latest delta | The first fault run found a second with 18 of about 37 calls at a coverage of 1. The next agent had listed no calls before the missed seconds were settled | Calls have lives too, which end only with the first second that is closed without them |
+| A life's start is worked out from the task's age | The cluster's own clock stands still without a leader, so a task that was granted just before an outage seemed to begin after it | The ledger keeps the starts and ends that are not settled yet. Any other live task began before the unsettled seconds |
+| The fullest server must lead for the import | A leader cannot choose its successor | The leader weighs every server's `history.redb`, and the fullest streams its own |
+| A new message for receipts | A relay of 0.5 would drop it | The old message has new fields. Without them it still confirms a prefix. A contributor's `holds` tells the leader that the whole path is new |
+| A host resends for its last 8 starts | A test has a crash loop of 300 starts | 512 starts. A receipt names only those that the host says it holds |
+| Resends wait 3, 6, 12, 24 and 48 s | With 10% of messages lost or repeated, one seed of 100 still lacked a delta after 40 s | The wait stops doubling at 12 s |
+| Save the manifest every minute, for restores | Its books would be deleted within a second, and lost books refuse a day of resends | It is saved every 5 s and at a stop, and its files stay until the next |
+| Garbage is deleted from the start | A folder from another epoch has higher terms, which would make a new draft look overtaken | Nothing is deleted before the fence, and then all that the manifest does not name |
+| A short disk sets the limit to what it can hold | Another program that filled the disk would delete the whole history | The limit becomes the size that the history had when the disk ran short |
+| Probes follow the leader's place in its inbox | A slow sync would have a small cluster's hosts put their sketches off | The leader stops echoing them only when 32 MiB wait |
+
 ## What remains
 
-At commit 8ff47723 real servers run this history, and the old one is deleted. It has the import, the rolling upgrade, restores, full disks and the manual. Three rolling upgrades from 39a60e16 under load ended with exact counts.
-It was left out because about 300 tests of real clusters and three fault runs had not run on it, and nothing had been measured at scale. That commit is an ancestor of the main branch, without its changes. To bring them in:
+### What has been tried
 
-```sh
-git diff f436373c 8ff47723 | git apply -3
-```
+| Check | Result |
+|---|---|
+| A real rolling upgrade from 39a60e16 under load: three servers, two relays and a host, by hand, three times. One began with the relays and the host | Every server ended with exactly the requests that were sent: 3,475, 1,619 and 2,886. In the last two, every server answered throughout |
+| The five stored folders of earlier releases | The import gives the requests and attempts that 39a60e16 reports for them |
+| The tests of `feed`, `history` and `historian`; of callers, reports, history, coverage and stored data on real clusters; and `shown_history` | Pass at the last commit that changed code. So does Clippy |
+| About 180 more jobs of `cluster` and `peers`, chosen as those that read the history or restart servers; the tests of `hierarchy`; `codec`'s `released` | Passed at earlier commits, before the last merge |
+| The simulator | Passed at the first commit that servers ran. At the last it was stopped after 150 s, with 2 of its 9 tests passed and none failed |
+| Fault runs | The first quarter failed once, which found the bug in routers' calls above, and passed after its fix. The second quarter passed. The third was stopped by hand after 330 s, with no verdict; the others take about 290 s, so see whether it hangs |
 
-Its version of this page lists what was tried, what failed and what must come before a merge. The changelog will need these lines:
+The machine's load was 50 to 180 on 32 CPUs throughout, so no run says anything about speed.
 
-- The servers agree on one latency history, kept as files in `history/`. Hosts keep a measurement until a majority has it.
-- The leader imports the fullest `history.redb` once the last server is upgraded, and each server then deletes its own. Leave as much free room as the file takes, and copy it first to be able to go back. Meanwhile an upgraded server's `status` shows no latency.
-- The metrics `server_history_bytes`, `server_missed_sketches_total` and `server_misdated_requests_total` are gone. The leader's `--history-size` applies to all servers.
+### Before it is merged
 
-It deletes the mechanism behind LST-6, BST-8, CK-12, CK-16, HIS-3, K4, K3b, `late-sketches`, REC-1, OPR-8 and most of LIM-9.
+1. **Run every lane.** About 300 of the 514 jobs of `cluster` and `peers` have never run on this history, nor most crates' own tests, `lint` beyond Clippy, `known-bugs` or three of the six fault runs.
+   A seal is a log entry each second while there are hosts, which may disturb a test that expects a quiet log.
+2. **Trace two findings of the failed fault run** (seed 2), which its second run did not have. After `depot-power-loss`, 3,138 requests to the services failed. After `host-cut`, a hog had too few samples to be judged. Neither reads the history, and the machine was overloaded, but that is no proof.
+3. **The promise checker** has not run. In `tests/checker/promises.md`, "every server" must become "a majority".
+4. **Tests that went with the old history and have no like yet:** a full disk on a real small mount with three servers, a leader that hands over for it, a restore that keeps the folder's history, and an agent of 0.5 against the new leader, which only the runs by hand cover.
+   `feed/tests/feed/owing.rs` is covered by `planner/tests/decisions/lives.rs` and `history/tests/history/lone.rs`. The simulator's history has ideal disks, and its ledger stays at version 1, so it keeps no ended lives.
+5. **Someone who did not write it should check the changed tests** in `feed/tests/feed`. The seconds on both sides of an agent's restart now expect its tasks twice, so two hosts give a coverage of 2/3 where they gave 1/2 or 1.
+   Two tests now go on closing idle seconds, since only a later delta shows that one was lost. Two that asked for a coverage equal to the share counted now ask for at most that.
+
+### Known gaps
+
+- Until the last server is upgraded, an upgraded one shows no latency in `status` or `/metrics`, refuses `/incidents`, and as leader sees no service in breach when it places batch work. The same holds for the last while a majority's disks are full. Floors work in both cases.
+- The import needs as much free room as `history.redb` takes, and waits for it. Seconds that the old history had charged to a silent host keep a low coverage when that host delivers them.
+- What was on its way through a relay that died arrives after about 5 s, where it took 2.
+- Time can still go back (group 8 of the known bugs). Repeated seconds add up and lose coverage, but nothing logs a high-water mark yet.
+- `/incidents`, `top` and `why` decode every job's files on each call. At 10,000 services they will need a cache.
+
+### Then
+
+**Measure** with synthetic top relays before real servers, in an optimised build. None of the goals for 50,000 hosts has been measured on real servers. The leader's cost is the next limit.
+Half of what it writes is books, which could be written whole only every few seconds. A seal comes 0.6 s into each second, so a large cell's deltas may miss it, wait a second longer, and be spilled to their hosts' disks.

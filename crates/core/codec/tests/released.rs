@@ -9,9 +9,10 @@ use quote::ToTokens;
 use syn::{Fields, Item};
 
 /// The sources with types that are stored or sent.
-const SOURCES: [&str; 14] = [
+const SOURCES: [&str; 16] = [
     "core/feed",
     "core/gate",
+    "core/history",
     "core/ledger",
     "core/lifecycle",
     "core/model",
@@ -22,6 +23,7 @@ const SOURCES: [&str; 14] = [
     "node/archive",
     "node/consensus",
     "node/hierarchy",
+    "node/historian",
     "node/isolation",
     "node/transport",
 ];

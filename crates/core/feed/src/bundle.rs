@@ -191,6 +191,10 @@ pub struct Contributor {
     pub bad: Vec<(u64, JobId)>,
     /// They are not merged, since they hold only where the host's earlier deltas are counted too.
     pub vouches: Vec<Vouch>,
+    /// The earlier starts of which the host still holds deltas. It is `None` if the host or a relay is of
+    /// release 0.5, which takes a receipt from each server.
+    #[serde(default)]
+    pub holds: Option<Vec<Incarnation>>,
 }
 
 /// One or more deltas, merged. It is counted whole or not at all.
@@ -202,7 +206,7 @@ pub struct Bundle {
     pub cells: BTreeMap<(u64, JobId), Cell>,
     /// The latest second in which one of them was made by a host that had learned fleet time, or 0.
     pub dated: u64,
-    /// Earlier starts of their hosts, each with the closed seconds that are still being resent for it.
+    /// Only release 0.5 uses this.
     pub resending: Vec<(Incarnation, Range<u64>)>,
 }
 

@@ -1,7 +1,7 @@
 //! Decisions of the measurement hierarchy: ages, merging and exactly-once delivery.
 //!
 //! ```text
-//! HostFeed --Up--> Router, Merger --> (more relays) --> Tracker, History (in every replica)
+//! HostFeed --Up--> Router, Merger --> (more relays) --> Tracker, Breaches (in every replica)
 //!          <-Down-                <--               <--
 //! ```
 //!
@@ -19,6 +19,7 @@ mod hub;
 mod load;
 mod message;
 mod question;
+mod ranges;
 mod relay;
 mod relay_clocks;
 
@@ -29,11 +30,13 @@ pub use bundle::{
 };
 pub use clock::{FleetClock, FleetTime};
 pub use diff::AssignmentDiff;
-pub use host::{HostEvent, HostFeed, Lease, Spill, Unsent};
+pub use host::{
+    Allowance, HOST_RETENTION, HostEvent, HostFeed, Lease, MAX_STARTS, Outbox, Receipt, Spill,
+    Unsent, Way,
+};
 pub use hub::{
-    Account, Breaches, Checkpoint, Excerpt, Header, Hearsay, History, HistoryCounts, HistoryPiece,
-    Joiner, Measured, Named, Names, Reading, Recent, Request, SILENT_AFTER, Service, Shelf, Slice,
-    Snapshot, Spell, Stored, Sum, Tier, Tracker, TrackerEvent, Verdicts, Window, Worst,
+    Account, Breaches, Excerpt, Hearsay, Measured, Named, Names, Recent, Request, SILENT_AFTER,
+    Service, Spell, Stored, Sum, Tier, Tracker, TrackerEvent, Verdicts, Window, Worst,
 };
 pub use load::{Load, Probe};
 pub use message::{
@@ -42,6 +45,7 @@ pub use message::{
     WindowQuery,
 };
 pub use question::{Answer, Question, RouteReport, TaskUse};
+pub use ranges::{Ranges, overlap};
 pub use relay::{
     Backlog, Child, Envelope, LIMIT_INTERVAL, Lag, MERGE_INTERVAL, Merger, PROBE_INTERVAL, Pace,
     Router, Topic,

@@ -8,7 +8,7 @@ use tailbound_model::{HostName, Incarnation, JobId, JobKey, Mono, TaskId, UnixMi
 use tailbound_sketch::Which;
 use tailbound_wire::{Assignment, CallReport, Digest, Hello, Report};
 
-use crate::{AssignmentDiff, Bundle, Load, Probe};
+use crate::{AssignmentDiff, Bundle, Load, Probe, Ranges};
 
 /// How often replicas send beacons and relays pass them on. It adds to every measurement's age.
 pub const BEACON_INTERVAL: Duration = Duration::from_millis(50);
@@ -31,20 +31,22 @@ pub enum Channel {
 pub enum Opening {
     /// One of a relay's channels. A host opens only the urgent one, and sends everything on it.
     Channel(Channel),
-    /// A replica wants a copy of the latency history.
+    /// Only a server of release 0.5 answers this.
     History,
-    /// A replica lacks some hosts' part of these windows, and asks for a peer's.
+    /// Only a server of release 0.5 answers this.
     Windows(WindowQuery),
-    /// A replica compares the older history on its disk with a peer's.
+    /// Only a server of release 0.5 answers this.
     Archive,
-    /// A replica that has started asks for a peer's [`Progress`], which needs no relay.
+    /// Only a server of release 0.5 answers this.
     Progress,
     /// A replica has not heard these hosts lately, and asks how long ago a peer did.
     Silent(Vec<HostName>),
-    /// A replica asks for a peer's account, which may have what a dead agent sent only there.
+    /// Only a server of release 0.5 answers this.
     Account(AccountQuery),
     /// A replica that no relay tells the time asks for a peer's [`Beacon`].
     Clock,
+    /// A replica stores or fetches files of the latency history.
+    Files,
 }
 
 /// A request for every promise and all batch work over one period.
@@ -90,8 +92,7 @@ pub enum Up {
     Host(HostName, Incarnation, FromHost),
     /// Sketches for every replica, which relays may merge.
     Bundle(Bundle),
-    /// Sketches that one replica has not confirmed. They stay unmerged, so that the replica can
-    /// take or reject each host's alone.
+    /// What is resent to one replica, unmerged, if that or the host is of release 0.5.
     Resent(Incarnation, Bundle),
     /// The answer to [`ToHost::Question`].
     Answer {
@@ -122,9 +123,21 @@ pub enum Up {
     MoreWants(tailbound_directory::Wants),
     /// The latest [`Down::Mark`] that a top relay has.
     Mark(Option<tailbound_gate::Mark>),
+    /// Sketches that a receipt showed to be lost. Relays merge them only with their like.
+    Again(Bundle),
+    /// The same after several tries. They stay unmerged, so that no other host's repeat can spoil them.
+    Alone(Bundle),
 }
 
 impl Up {
+    /// Its sketches, whichever way they travel.
+    pub fn into_bundle(self) -> Option<Bundle> {
+        match self {
+            Up::Bundle(it) | Up::Resent(_, it) | Up::Again(it) | Up::Alone(it) => Some(it),
+            _ => None,
+        }
+    }
+
     /// The channel that it takes.
     pub fn channel(&self) -> Channel {
         match self {
@@ -132,7 +145,9 @@ impl Up {
                 Channel::Urgent
             }
             Up::Wants(_) | Up::MoreWants(_) | Up::Calls(..) | Up::Mark(_) => Channel::Urgent,
-            Up::Bundle(_) | Up::Resent(..) | Up::Answer { .. } => Channel::Bulk,
+            Up::Bundle(_) | Up::Resent(..) | Up::Again(_) | Up::Alone(_) | Up::Answer { .. } => {
+                Channel::Bulk
+            }
             Up::Probe(probe) => probe.channel,
         }
     }
@@ -140,7 +155,9 @@ impl Up {
     /// Its rough size, in units of one sketch: about 400 bytes.
     pub fn weight(&self) -> usize {
         1 + match self {
-            Up::Bundle(bundle) | Up::Resent(_, bundle) => bundle.cells.len(),
+            Up::Bundle(bundle) | Up::Resent(_, bundle) | Up::Again(bundle) | Up::Alone(bundle) => {
+                bundle.cells.len()
+            }
             Up::Wants(wants) | Up::MoreWants(wants) => wants.len() / 8,
             Up::Calls(_, calls) => calls.len() / 16,
             Up::Probe(_) | Up::Mark(_) => 0,
@@ -160,6 +177,8 @@ impl Up {
             Up::Wants(_) | Up::MoreWants(_) | Up::Calls(..) | Up::Mark(_) => None,
             Up::Host(..)
             | Up::Bundle(_)
+            | Up::Again(_)
+            | Up::Alone(_)
             | Up::Probe(_)
             | Up::Beacons(_)
             | Up::Alive(_)
@@ -184,7 +203,7 @@ impl Up {
                 };
                 host == name && inner == name
             }
-            Up::Bundle(bundle) | Up::Resent(_, bundle) => {
+            Up::Bundle(bundle) | Up::Resent(_, bundle) | Up::Again(bundle) | Up::Alone(bundle) => {
                 matches!(&bundle.contributors[..], [only] if only.host == *name)
             }
             Up::Answer { host, .. } => host == name,
@@ -281,14 +300,20 @@ pub enum ToHost {
     Refused(String),
     /// The report with this sequence is committed.
     Confirmed(u64),
-    /// A replica has counted the host's deltas up to a sequence.
+    /// See [`crate::Receipt`].
     Receipt {
-        /// Who has.
+        /// [`crate::Receipt::MAJORITY`], or the one server that it speaks for to a host of release 0.5.
         replica: Incarnation,
-        /// It lacks the next one.
+        /// The deltas up to this sequence are counted.
         through: u64,
-        /// It has those up to this one on its disk.
+        /// And those up to this one are on the disk.
         stored: u64,
+        /// As in [`crate::Receipt`]. A relay of release 0.5 drops this and the next.
+        #[serde(default)]
+        heard: u64,
+        /// As in [`crate::Receipt`].
+        #[serde(default)]
+        done: Vec<(Incarnation, Ranges)>,
     },
     /// The answer to [`FromHost::AskTime`].
     Time(TimeAnswer),
@@ -367,7 +392,7 @@ pub struct Timing {
     pub relay_wall: UnixMillis,
 }
 
-/// How complete a replica's latency history is.
+/// How complete a replica's latency history is, for servers and hosts of release 0.5.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// Deltas counted.

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tailbound_feed::{Breaches, Bundle, Cell, Contributor, History, WindowQuery, called};
+use tailbound_feed::{Bundle, Cell, Contributor, WindowQuery, called};
 use tailbound_history::{Draft, File, Files, Life, Manifest, Outcome, Sealer, Unreadable};
 use tailbound_model::{HostName, Incarnation, JobId, Mono, Quantile, Target};
 use tailbound_sketch::{Recorder, Series};
@@ -69,6 +69,7 @@ impl Group {
             closes: Some((second, jobs.clone())),
             bad: Vec::new(),
             vouches: Vec::new(),
+            holds: None,
         };
         let cells = self.cells.iter().map(|(job, cell)| ((second, *job), cell.clone())).collect();
         let contributors = self.hosts.iter().map(name).collect();
@@ -179,41 +180,23 @@ impl Leader<'_> {
         let cells = self.groups.iter().flat_map(|group| &group.cells).filter(|it| it.1.tasks > 0);
         cells.for_each(|(job, cell)| *tasks.entry(*job).or_default() += cell.tasks);
         let query = WindowQuery::requests(JobId(7), seconds.clone(), 1);
-        self.costs
-            .time("one service by seconds", || self.manifest.windows(&query, &self.files).unwrap());
+        self.costs.time("one service by seconds", || {
+            self.manifest.windows((&query, 0), &self.files).unwrap()
+        });
         let length = seconds.end - seconds.start;
-        let visit = |job, window: tailbound_feed::Window| {
+        let all = self
+            .costs
+            .time("all services", || self.manifest.excerpt(seconds, None, &self.files).unwrap());
+        for (job, recent) in all.0 {
             let served = tasks.remove(&job).map(|tasks| (tasks * REQUESTS * length, 1.0));
             assert!(
-                served.is_none_or(|it| it == (window.sketch.count(), window.coverage)),
+                served.is_none_or(|it| it == (recent.series.requests().count(), recent.coverage)),
                 "{job:?}"
             );
-        };
-        self.costs
-            .time("all services", || self.manifest.totals(seconds, &self.files, visit).unwrap());
+        }
         assert!(tasks.is_empty());
         self.costs.report(&format!("reading {length} s"), 1);
     }
-}
-
-/// The same seconds through the history that servers run today, without its disk.
-fn compare(groups: &[Group], seconds: u32) {
-    let (mut history, mut breaches) =
-        (History::resume(Incarnation(1), EPOCH, None), Breaches::default());
-    let mut costs = Costs::default();
-    for second in EPOCH..EPOCH + u64::from(seconds) {
-        for frame in groups.iter().map(|group| group.frame(second)) {
-            let bundle = costs.time("decode", || tailbound_codec::decode(&frame).unwrap());
-            costs.time("watch for breaches", || breaches.handle_bundle(second + 1, &bundle));
-            costs.time("count", || history.handle_bundle(second + 1, bundle));
-            costs.1 += frame.len() as u64;
-        }
-        costs.time("watch for breaches", || breaches.poll(second + 1));
-        costs.time("settle", || history.poll(second + 1));
-        let header = history.checkpoint().header;
-        history.handle_written(header);
-    }
-    costs.report("today's history on every server, and its input", seconds);
 }
 
 fn main() {
@@ -257,5 +240,4 @@ fn main() {
     assert!(costs.time("check", || manifest.files().all(|file| file.is(&files.0[&file]))));
     costs.1 = manifest.room();
     costs.report("a server with an empty disk", 290);
-    compare(&groups, 120);
 }

@@ -13,28 +13,18 @@ use tailbound_feed::{Contributor, Vouch};
 use tailbound_model::{HostName, Incarnation};
 
 use crate::{
-    Life, MEMORY, Ranges,
+    Counted, Life, MEMORY, Ranges, Receipt,
+    calls::Calls,
     debts::{Charges, Debts},
-    outbox,
+    sealer::{SETTLE_SECONDS, STRIDE_SECONDS},
 };
 
 /// A host resends only for its last few starts, so none of those is forgotten.
-const MAX_STARTS: usize = 4 * outbox::MAX_STARTS;
+const MAX_STARTS: usize = 4 * tailbound_feed::MAX_STARTS;
 /// Beyond so many gaps in one start's deltas, the oldest is given up.
 const MAX_GAPS: usize = 256;
 /// Beyond so many, the oldest are dropped and their seconds stay uncovered.
 const MAX_WAITING_VOUCHES: usize = 1024;
-
-/// Tells a host which of its deltas it may let go of. It is sent only once that is committed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Receipt {
-    /// The host.
-    pub host: HostName,
-    /// The start and the sequence of the newest delta that the leader has seen, whether or not it counted that.
-    pub heard: (Incarnation, u64),
-    /// For each start, the deltas that are on a majority's disks, or will never be counted.
-    pub done: Vec<(Incarnation, Ranges)>,
-}
 
 /// One start of a host's agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,14 +87,22 @@ struct Host {
     /// The one that was heard last comes last.
     starts: Vec<Start>,
     debts: Debts,
-    /// What its next receipt will say was [`Receipt::heard`].
+    calls: Calls,
+    /// What its next receipts will say was [`Receipt::heard`].
     #[serde(skip)]
     heard: Vec<(Incarnation, u64)>,
+    /// The latest [`Contributor::holds`].
+    #[serde(skip)]
+    holds: Option<Vec<Incarnation>>,
 }
 
 impl Host {
     fn hear(&mut self, one: &Contributor, age: u64) -> &mut Start {
         let incarnation = one.incarnation;
+        match (&mut self.holds, &one.holds) {
+            (Some(all), Some(more)) => all.extend(more),
+            (all, more) => all.clone_from(more),
+        }
         match self.heard.iter_mut().find(|(start, _)| *start == incarnation) {
             Some((_, sequence)) => *sequence = one.sequence.max(*sequence),
             None => self.heard.push((incarnation, one.sequence)),
@@ -128,6 +126,15 @@ pub(crate) struct Books {
 }
 
 impl Books {
+    /// Takes what an old history has counted of one start.
+    pub fn adopt(&mut self, old: Counted) {
+        let ((incarnation, host), (counted, closed, waiting)) = (old.sender, Default::default());
+        let mut start = Start { incarnation, floor: old.floor, counted, closed, heard: 0, waiting };
+        old.sequences.into_iter().for_each(|sequences| start.counted.insert(sequences));
+        old.closed.into_iter().for_each(|second| start.closed.insert(second..second + 1));
+        self.hosts.entry(host).or_default().starts.push(start);
+    }
+
     /// Counts all of a bundle's deltas or none, since a merged sketch cannot be taken apart, and says which.
     /// Deltas that were made in the `forgotten` seconds may have been counted by books that are lost.
     pub fn admit(
@@ -149,6 +156,12 @@ impl Books {
                 Some(host) => host,
                 None => self.hosts.entry(one.host.clone()).or_default(),
             };
+            if let Some(closed) = one.closes.as_ref().filter(|_| is_new) {
+                let last = host.starts.last().filter(|it| it.incarnation == one.incarnation);
+                let is_newest =
+                    last.is_some_and(|it| it.counted.iter().all(|it| it.end <= one.sequence));
+                host.calls.handle_closed(closed, is_newest);
+            }
             let start = host.hear(one, age);
             let mut whole = [None; 3];
             if is_new {
@@ -168,41 +181,93 @@ impl Books {
         is_new
     }
 
+    /// The lives of the host's tasks and calls, unless it has reported all of the `stretches` whole, and closed the `newest` seconds.
+    pub fn if_late(
+        &self,
+        (stretches, newest): (&[Range<u64>], &Range<u64>),
+        name: &HostName,
+        lives: impl IntoIterator<Item = Life>,
+    ) -> Vec<Life> {
+        let starts = self.starts(name);
+        if stretches.iter().all(|seconds| starts.iter().any(|it| it.has_whole(seconds)))
+            && starts.iter().any(|it| it.closed.covers(newest.start.saturating_sub(1)..newest.end))
+        {
+            return Vec::new();
+        }
+        let mut lives = Vec::from_iter(lives);
+        let calls = self.hosts.get(name).into_iter().flat_map(|host| host.calls.lives());
+        let unlisted =
+            Vec::from_iter(calls.filter(|call| lives.iter().all(|it| it.job != call.job)));
+        lives.extend(unlisted);
+        lives
+    }
+
+    fn starts(&self, name: &HostName) -> &[Start] {
+        self.hosts.get(name).map_or(&[], |host| &host.starts)
+    }
+
+    /// Notes the host's `lives` in those of the `newest` seconds that it has yet to report. The very last
+    /// stands on the host's word, since its next delta is not due.
+    pub fn note_awaited(
+        &self,
+        newest: &Range<u64>,
+        (name, lives): (&HostName, &[Life]),
+        awaited: &mut Charges,
+    ) {
+        for second in newest.clone() {
+            let needed = second.saturating_sub(1)..newest.end.min(second + 2);
+            if !self.starts(name).iter().any(|it| it.closed.covers(needed.clone())) {
+                let alive = lives.iter().filter(|life| life.seconds.contains(&second));
+                alive.for_each(|life| {
+                    *awaited.0.entry((life.job, second..second + 1)).or_default() += 1
+                });
+            }
+        }
+    }
+
+    /// The ledger does not list these.
+    pub fn gateways(&self) -> impl Iterator<Item = &HostName> {
+        self.hosts.keys().filter(|name| name.is_gateway())
+    }
+
     /// Charges the host with its `lives` in those of the `stretches` of seconds that it has not reported whole.
     pub fn settle(
         &mut self,
         stretches: &[Range<u64>],
-        (name, lives): (&HostName, impl IntoIterator<Item = Life>),
+        (name, lives): (&HostName, &[Life]),
         charges: &mut Charges,
     ) {
-        let starts = self.hosts.get(name).map_or(&[][..], |host| &host.starts);
-        if stretches.iter().all(|seconds| starts.iter().any(|it| it.has_whole(seconds))) {
-            return;
-        }
+        let starts = self.starts(name);
         let mut whole = Ranges::default();
         for closed in starts.iter().flat_map(|it| it.closed.iter()) {
             whole.insert(closed.start + 1..closed.end - 1);
         }
-        let lives = Vec::from_iter(lives);
-        if !lives.is_empty() {
-            let debts = &mut self.hosts.entry(name.clone()).or_default().debts;
-            let gaps = stretches.iter().flat_map(|seconds| whole.gaps(seconds.clone()));
-            gaps.for_each(|gap| debts.charge(gap, &lives, charges));
-        }
+        let debts = &mut self.hosts.entry(name.clone()).or_default().debts;
+        let gaps = stretches.iter().flat_map(|seconds| whole.gaps(seconds.clone()));
+        gaps.for_each(|gap| debts.charge(gap, lives, charges));
     }
 
     /// Forgets what no host can send any more, and yields receipts for the hosts that were heard since the last call.
     pub fn close(&mut self, age: u64, now_second: u64) -> Vec<Receipt> {
+        let unsettled = now_second.saturating_sub(SETTLE_SECONDS)..=now_second + STRIDE_SECONDS;
         let mut receipts = Vec::new();
         self.hosts.retain(|name, host| {
+            let holds = host.holds.take();
             for heard in host.heard.drain(..) {
-                let done = host.starts.iter().map(|start| {
-                    let mut done = start.counted.clone();
-                    done.insert(0..start.floor);
-                    (start.incarnation, done)
-                });
-                receipts.push(Receipt { host: name.clone(), heard, done: done.collect() });
+                let mut asked = Vec::from_iter(holds.iter().flatten().copied().chain([heard.0]));
+                asked.sort_unstable();
+                asked.dedup();
+                let done = |asked| {
+                    let start = host.starts.iter().rfind(|start| start.incarnation == asked);
+                    let mut done = start.map(|it| it.counted.clone()).unwrap_or_default();
+                    done.insert(0..start.map_or(0, |it| it.floor));
+                    (asked, done)
+                };
+                let (done, is_for_each_server) =
+                    (asked.into_iter().map(done).collect(), holds.is_none());
+                receipts.push(Receipt { host: name.clone(), heard, done, is_for_each_server });
             }
+            host.calls.forget_ended(&unsettled);
             host.starts.retain(|start| age.saturating_sub(start.heard) <= MEMORY);
             host.debts.forget_before(now_second.saturating_sub(MEMORY));
             !host.starts.is_empty() || !host.debts.is_empty()

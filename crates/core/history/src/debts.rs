@@ -9,6 +9,8 @@ use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
 
+use crate::block::{Builder, Row};
+
 /// A debt that is forgotten can no longer be paid, so its seconds stay uncovered.
 const MAX_DEBTS: usize = 128;
 
@@ -26,6 +28,20 @@ pub struct Life {
 pub(crate) struct Charges(pub HashMap<(JobId, Range<u64>), i64, FixedState>);
 
 impl Charges {
+    /// A block of the changes to the holes, with the seconds that it spans.
+    pub fn into_block(self) -> Option<(Range<u64>, Builder)> {
+        let mut runs = Vec::from_iter(self.0.into_iter().filter(|(_, tasks)| *tasks != 0));
+        runs.sort_unstable_by_key(|((job, _), _)| *job);
+        let seconds = runs.iter().map(|((_, seconds), _)| seconds.clone());
+        let span = seconds.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
+        let mut block = Builder::default();
+        for row in runs.chunk_by(|a, b| a.0.0 == b.0.0) {
+            let holes = row.iter().map(|((_, seconds), tasks)| (seconds.clone(), *tasks)).collect();
+            block.push(row[0].0.0, &Row { holes, ..Row::default() });
+        }
+        Some((span, block))
+    }
+
     fn add(&mut self, jobs: &[JobId], seconds: &Range<u64>, tasks: i64) {
         jobs.iter().for_each(|job| *self.0.entry((*job, seconds.clone())).or_default() += tasks);
     }

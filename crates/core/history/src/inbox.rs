@@ -35,6 +35,15 @@ impl Inbox {
         }
     }
 
+    /// The bytes of the bundles that it has from `number` on.
+    pub fn bytes_from(&self, number: u64) -> usize {
+        self.bundles
+            .iter()
+            .skip(number.saturating_sub(self.first) as usize)
+            .map(|it| it.1.len())
+            .sum()
+    }
+
     /// The first bundle that it has from `number` on, and the number after that one's.
     pub fn next(&self, now: Mono, number: u64) -> Option<(Bytes, u64)> {
         let fresh = self.bundles.partition_point(|(at, _)| now.since(*at) > KEPT);

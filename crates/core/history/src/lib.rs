@@ -1,5 +1,4 @@
-//! A latency history that is cheaper to recover than to keep. Servers do not run it yet; see
-//! `journal/agreed-history.md` for the design and what remains.
+//! A latency history that is cheaper to recover than to keep. `journal/agreed-history.md` has the reasons.
 //!
 //! ```text
 //! Outbox --> relays --> Inbox (every server) --> Sealer (the leader) --> Draft --> a majority's disks
@@ -14,31 +13,35 @@
 
 mod block;
 mod books;
+mod calls;
 mod debts;
 mod draft;
 mod file;
+mod ideal;
+mod import;
 mod inbox;
 mod manifest;
-mod outbox;
+
 mod query;
-mod ranges;
+
 mod rollup;
 mod sealer;
 mod steps;
+mod totals;
 mod upkeep;
 
-pub use books::Receipt;
 pub use debts::Life;
 pub use draft::Draft;
 pub use file::{File, Files, Lane, Unreadable};
+pub use ideal::Ideal;
+pub use import::{Counted, Exported, Import};
 pub use inbox::Inbox;
 pub use manifest::{Change, Manifest, Stale};
-pub use outbox::{Outbox, Way};
-pub use ranges::Ranges;
+
 pub use sealer::{Outcome, Sealer};
+use tailbound_feed::{HOST_RETENTION, Ranges, Receipt, overlap};
+pub use totals::Totals;
 pub use upkeep::Chore;
 
-/// For how many seconds a host keeps a delta that has no receipt.
-const HOST_RETENTION: u64 = 24 * 3600;
 /// For how many seconds the leader remembers what a host may still send.
 const MEMORY: u64 = HOST_RETENTION + 3600;

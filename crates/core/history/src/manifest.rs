@@ -10,8 +10,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tailbound_feed::Tier;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{File, Lane, MEMORY, Ranges};
+use crate::{File, Lane, MEMORY, Ranges, import::Imported};
 
 /// Beyond so many, the seconds between the two nearest count as lost too.
 const MAX_BLIND_STRETCHES: usize = 256;
@@ -27,6 +28,8 @@ pub(crate) struct Progress {
     pub first: Option<u64>,
     /// The next second to be settled.
     pub until: u64,
+    /// From there up to this second, [`Manifest::awaited`] has the unreported tasks.
+    pub heard_until: u64,
     /// The latest fleet second of any seal.
     pub latest: u64,
     /// The seconds for which leaders have been sealing. Files expire by this, so no wrong clock deletes any.
@@ -88,6 +91,7 @@ pub(crate) struct Seal {
     /// By minute.
     pub seconds: Vec<(u64, Part)>,
     pub holes: Option<(Range<u64>, File)>,
+    pub awaited: Option<File>,
     pub progress: Progress,
 }
 
@@ -118,8 +122,9 @@ pub(crate) enum Edit {
     DropHour {
         hour: u64,
     },
-    Lose(File),
+    Lose(Vec<File>),
     Fence,
+    Import(Imported),
 }
 
 /// An entry of the Raft log. It applies only to the manifest that it was drafted from.
@@ -157,6 +162,8 @@ pub struct Manifest {
     pub(crate) hours: BTreeMap<u64, Hour>,
     /// They add up, and each has the seconds that it spans.
     pub(crate) holes: Vec<(Range<u64>, File)>,
+    /// The holes in the seconds that are not settled, if there are any. Each seal replaces it.
+    pub(crate) awaited: Option<File>,
     /// Seconds of which something has been dropped or lost, and which so have no coverage.
     pub(crate) blind: Ranges,
     /// Deltas that were made in these seconds may have been counted by books that are lost.
@@ -171,6 +178,24 @@ impl Manifest {
     /// The ledger may forget the lives that ended before this second.
     pub fn settled_until(&self) -> u64 {
         self.progress.until
+    }
+
+    /// The seconds before this have their coverage so far.
+    pub fn heard_until(&self) -> u64 {
+        self.progress.heard_until.max(self.progress.until)
+    }
+
+    /// Its encoding with a checksum, for a copy outside the log.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = tailbound_codec::encode(self);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// Reads that back, unless it is damaged.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (body, checksum) = bytes.split_last_chunk()?;
+        tailbound_codec::decode(body).ok().filter(|_| xxh3_64(body).to_le_bytes() == *checksum)
     }
 
     /// Applies a committed change.
@@ -202,7 +227,8 @@ impl Manifest {
                 self.hours.remove(&hour);
                 self.blind.insert(Tier::Hour.seconds(hour));
             }
-            Edit::Lose(file) => self.lose(file),
+            Edit::Import(ref imported) => self.import(imported),
+            Edit::Lose(ref files) => files.iter().for_each(|file| self.lose(*file)),
             Edit::Fence => self.numbers[Lane::Seals as usize] += 1,
         }
         self.blind.widen_to(MAX_BLIND_STRETCHES);
@@ -210,8 +236,8 @@ impl Manifest {
         Ok(())
     }
 
-    fn seal(&mut self, Seal { books, names, seconds, holes, progress }: &Seal) {
-        (self.books, self.progress) = (Some(*books), progress.clone());
+    fn seal(&mut self, Seal { books, names, seconds, holes, awaited, progress }: &Seal) {
+        (self.books, self.awaited, self.progress) = (Some(*books), *awaited, progress.clone());
         self.names = names.or(self.names);
         self.holes.extend(holes.clone());
         for &(start, part) in seconds {
@@ -240,12 +266,28 @@ impl Manifest {
         Some(())
     }
 
+    /// The ledger has had to forget lives in these seconds before they were settled, so they get no coverage.
+    pub fn doubt(&mut self, seconds: Range<u64>) {
+        self.blind.insert(seconds);
+        self.blind.widen_to(MAX_BLIND_STRETCHES);
+    }
+
+    /// What a server that has only the `held` files can say. Coverage shows what the others hold.
+    pub fn within(&self, held: &BTreeSet<File>) -> Self {
+        let mut rest = self.clone();
+        self.wanted(held).for_each(|file| rest.lose(file));
+        rest
+    }
+
     /// Does without a file, by its finer or coarser copy if it has one.
     fn lose(&mut self, file: File) {
         if self.books.take_if(|books| *books == file).is_some() {
             let latest = self.progress.latest;
             self.forgotten = latest.saturating_sub(MEMORY)..latest + HOSTS_AHEAD_SECONDS;
             self.numbers[Lane::Seals as usize] += 1;
+        }
+        if self.awaited.take_if(|awaited| *awaited == file).is_some() {
+            self.progress.heard_until = self.progress.until;
         }
         if self.names.take_if(|names| *names == file).is_some() {
             self.numbers[Lane::Seals as usize] += 1;
@@ -289,6 +331,7 @@ impl Manifest {
         self.books
             .iter()
             .chain(&self.names)
+            .chain(&self.awaited)
             .chain(self.holes.iter().map(|(_, file)| file))
             .chain(dated)
             .copied()

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use tailbound_feed::{ALL_BATCH, Account, Names, Stored, Sum, Tier, Window, WindowQuery, called};
+use tailbound_feed::{
+    ALL_BATCH, Account, Excerpt, Named, Names, Recent, Spell, Stored, Sum, Tier, Window,
+    WindowQuery, called,
+};
 use tailbound_model::{JobId, JobKey};
 use tailbound_sketch::Which;
 
@@ -11,11 +14,14 @@ use crate::{
     block::Reader,
     file::load,
     manifest::Minute,
-    ranges::overlap,
+    overlap,
     rollup::{self, add},
     sealer::STRIDE_SECONDS,
     steps::Holes,
 };
+
+/// Silent seconds are listed one window at a time for this long.
+const LISTED_SECONDS: u64 = 3600;
 
 /// A range of seconds, cut into windows of one step.
 struct Grid {
@@ -119,30 +125,93 @@ impl<F: Files> Reading<'_, F> {
 
 impl Manifest {
     /// A job's windows, leaving out those in which it neither reported nor should have.
-    /// Seconds from [`Manifest::settled_until`] on have their counts so far, and no coverage.
+    /// Seconds from [`Manifest::settled_until`] on have their counts so far, and coverage only before `now_second`.
     pub fn windows(
         &self,
-        query: &WindowQuery,
+        (query, now_second): (&WindowQuery, u64),
         files: &impl Files,
     ) -> Result<Vec<Window>, Unreadable> {
         let names: Names = load(files, self.names)?;
         let own_from = names.of_cell(query.job).map_or(0, |named| named.from);
-        let reading = self.reading(query.from..query.to, query.step, files)?;
-        Reading { skips_taskless: true, ..reading }.windows((query.job, own_from), query.which)
+        let reading = self.with_newest(
+            self.reading(query.from..query.to, query.step, files)?,
+            now_second,
+            files,
+        )?;
+        let mut reading = Reading { skips_taskless: true, ..reading };
+        let mut windows = reading.windows((query.job, own_from), query.which)?;
+        // A second that has begun but has no data must show as unmeasured, not as absent.
+        let started = query.started.iter().min().map_or(u64::MAX, |first| *first.max(&query.from));
+        let first = started.max(self.heard_until()).max(now_second.saturating_sub(LISTED_SECONDS));
+        for second in first..query.to.min(now_second) {
+            let at = windows.partition_point(|it| it.start + it.seconds <= second);
+            let next = windows.get(at).map_or(u64::MAX, |next| next.start);
+            if second < next {
+                let taken = windows[..at].last().map_or(0, |it| it.start + it.seconds);
+                let Range { start, end } = reading.grid.window_of(second);
+                let nothing = (Stored::default(), query.which);
+                windows.insert(
+                    at,
+                    Window::of(start.max(taken)..end.min(next), nothing, (1, 0.0), true),
+                );
+            }
+        }
+        Ok(windows)
     }
 
-    /// Gives `visit` each job's requests over all of `seconds`, in order of job.
-    pub fn totals(
+    /// A few `seconds` of every job, or `only` of some, which are in order.
+    pub fn excerpt(
         &self,
         seconds: Range<u64>,
+        only: Option<&[JobId]>,
         files: &impl Files,
-        mut visit: impl FnMut(JobId, Window),
-    ) -> Result<(), Unreadable> {
-        let mut reading = self.reading(seconds, u64::MAX, files)?;
-        while let Some(job) = reading.next_job() {
-            reading.windows((job, 0), Which::Requests)?.into_iter().for_each(|it| visit(job, it));
+    ) -> Result<Excerpt, Unreadable> {
+        let (mut reading, mut excerpt) = (
+            self.with_newest(self.reading(seconds.clone(), u64::MAX, files)?, seconds.end, files)?,
+            Excerpt::default(),
+        );
+        let unknown: u64 = reading.known.gaps(seconds.clone()).map(|it| it.end - it.start).sum();
+        let known = 1.0 - unknown as f64 / seconds.end.saturating_sub(seconds.start).max(1) as f64;
+        let mut only = only.map(<[_]>::iter);
+        while let Some(job) =
+            only.as_mut().map_or_else(|| reading.next_job(), |it| it.next().copied())
+        {
+            let (mut sum, mut heard) = (Sum::default(), 0);
+            let mut expected = Holes::of(&rollup::holes(&mut reading.holes, job)?).within(&seconds);
+            for ((_, tier), stored) in reading.cells(job)? {
+                let has_news =
+                    stored.cell().tasks > 0 || !stored.cell().series.requests().is_empty();
+                heard += if has_news { tier.length() } else { 0 };
+                expected = expected.saturating_add(stored.expected());
+                sum.add(None, &stored);
+            }
+            let all = sum.finish();
+            let coverage =
+                (all.measured(Which::Requests) / expected.max(1) as f64).min(1.0) * known;
+            excerpt.0.insert(
+                job,
+                Recent { series: all.cell().series.clone(), seconds: heard, coverage },
+            );
         }
-        Ok(())
+        Ok(excerpt)
+    }
+
+    /// The spells of bad seconds of each `wanted` promise, from the second `from` on.
+    pub fn spells(
+        &self,
+        from: u64,
+        wanted: impl Fn(&JobKey) -> bool,
+        files: &impl Files,
+    ) -> Result<Vec<(Named, Vec<Spell>)>, Unreadable> {
+        let names: Names = load(files, self.names)?;
+        let (mut reading, mut all) = (self.reading(from..u64::MAX, u64::MAX, files)?, Vec::new());
+        for (job, named) in names.0.into_iter().filter(|(_, named)| wanted(&named.name)) {
+            let windows = reading.windows((job, named.from), Which::Requests)?;
+            let spells = windows.into_iter().flat_map(|it| it.verdicts.spells);
+            let spells = Vec::from_iter(spells.filter(|spell| spell.end > from));
+            all.extend((!spells.is_empty()).then_some((named, spells)));
+        }
+        Ok(all)
     }
 
     /// Every promise, or `only` those of one name, and all batch work, as far as `seconds` are kept and settled.
@@ -152,8 +221,9 @@ impl Manifest {
         only: Option<&JobKey>,
         files: &impl Files,
     ) -> Result<Account, Unreadable> {
-        let end = seconds.end.min(self.settled_until()).max(seconds.start);
-        let start = self.first_kept(&(seconds.start..end)).unwrap_or(end);
+        // A task that has had no request vouches for a second just as that settles.
+        let end = seconds.end.min(self.settled_until().saturating_sub(1)).max(seconds.start);
+        let start = self.first_kept(&seconds).unwrap_or(end).min(end);
         let names: Names = load(files, self.names)?;
         let named = names.0.iter().filter(|(_, named)| only.is_none_or(|only| named.name == *only));
         let mut jobs =
@@ -162,7 +232,11 @@ impl Manifest {
         let mut reading = self.reading(start..end, u64::MAX, files)?;
         let mut account = Account { seconds: start..end, ..Account::default() };
         let mut batch = Sum::default();
-        reading.cells(ALL_BATCH)?.values().for_each(|cell| batch.add(None, cell));
+        // An attempt is whole as it arrives, so the newest count too.
+        self.reading(seconds, u64::MAX, files)?
+            .cells(ALL_BATCH)?
+            .values()
+            .for_each(|cell| batch.add(None, cell));
         account.attempts = batch.finish().attempts();
         for (job, named) in jobs {
             for window in reading.windows((job, named.from), Which::Requests)? {
@@ -210,8 +284,23 @@ impl Manifest {
             holes,
             known: self.known(),
             skips_taskless: false,
-            listed_from: self.settled_until().saturating_sub(3600),
+            listed_from: self.settled_until().saturating_sub(LISTED_SECONDS),
         })
+    }
+
+    /// Adds what is known so far of the seconds that are not settled, up to `end`.
+    fn with_newest<'a, F: Files>(
+        &self,
+        mut reading: Reading<'a, F>,
+        end: u64,
+        files: &'a F,
+    ) -> Result<Reading<'a, F>, Unreadable> {
+        let newest = self.settled_until()..self.heard_until().min(end);
+        if overlap(&newest, &reading.grid.range) > 0 {
+            reading.holes.extend(Reader::open_all(files, self.awaited)?);
+            self.blind.gaps(newest).for_each(|seconds| reading.known.insert(seconds));
+        }
+        Ok(reading)
     }
 
     /// The fewest files that have every cell of the range once, at a length that fits its window if that is kept.

@@ -12,7 +12,7 @@ use tailbound_feed::{Bundle, Cell, Names, Service, Stored, Tier, callee_of};
 use tailbound_model::{HostName, JobId, Mono};
 
 use crate::{
-    Change, Draft, File, Files, Lane, Life, MEMORY, Manifest, Receipt, Unreadable,
+    Change, Draft, Exported, File, Files, Lane, Life, MEMORY, Manifest, Receipt, Unreadable,
     block::{Builder, Row},
     books::Books,
     debts::Charges,
@@ -20,8 +20,9 @@ use crate::{
     manifest::{Edit, Part, Progress, Seal},
 };
 
-/// A second is whole once the next has arrived too, which is this long after it began, less a margin.
-const SETTLE_SECONDS: u64 = 3;
+/// A second is settled this long after its end, even if hosts have yet to report it.
+pub(crate) const SETTLE_SECONDS: u64 = 3;
+
 /// If time has moved on by more, there was an outage or a leap.
 pub(crate) const STRIDE_SECONDS: u64 = 60;
 /// With one more bundle, a seal holds some 100 MB of cells.
@@ -39,6 +40,7 @@ struct Open {
     vouched: HashMap<(u64, JobId), [u64; 2], FixedState>,
     minutes: BTreeSet<u64>,
     charges: Charges,
+    has_heard: bool,
 }
 
 impl Open {
@@ -67,20 +69,6 @@ impl Open {
             block.push(job, &Row { cells: cells.collect(), ..Row::default() });
         }
         blocks
-    }
-
-    /// A block of the changes to the holes, with the seconds that it spans.
-    fn holes(self) -> Option<(Range<u64>, Builder)> {
-        let mut runs = Vec::from_iter(self.charges.0.into_iter().filter(|(_, tasks)| *tasks != 0));
-        runs.sort_unstable_by_key(|((job, _), _)| *job);
-        let seconds = runs.iter().map(|((_, seconds), _)| seconds.clone());
-        let span = seconds.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
-        let mut block = Builder::default();
-        for row in runs.chunk_by(|a, b| a.0.0 == b.0.0) {
-            let holes = row.iter().map(|((_, seconds), tasks)| (seconds.clone(), *tasks)).collect();
-            block.push(row[0].0.0, &Row { holes, ..Row::default() });
-        }
-        Some((span, block))
     }
 }
 
@@ -137,9 +125,27 @@ impl Sealer {
         })
     }
 
+    /// Goes on from an old history that has just been [imported](crate::Import). It takes the pieces that are for the books.
+    pub fn adopt(&mut self, piece: Exported) {
+        match piece {
+            Exported::Counted(starts) => starts.into_iter().for_each(|it| self.books.adopt(it)),
+            Exported::End { names, known, until } => {
+                (self.names, self.has_new_names) = (names, true);
+                (self.progress.first, self.progress.until) = (Some(0), until);
+                self.progress.settled = known;
+            }
+            Exported::Slice(..) | Exported::Holes(_) => {}
+        }
+    }
+
+    /// Whether it has heard nobody since its last seal, and knows of no gateway.
+    pub fn is_idle(&self) -> bool {
+        !self.open.has_heard && self.books.gateways().next().is_none()
+    }
+
     /// Whether it should be given another bundle before its next seal.
     pub fn has_room(&self) -> bool {
-        let Open { cells, vouched, minutes, charges } = &self.open;
+        let Open { cells, vouched, minutes, charges, .. } = &self.open;
         cells.len() + vouched.len() + charges.0.len() < MAX_CELLS && minutes.len() < MAX_MINUTES
     }
 
@@ -150,6 +156,7 @@ impl Sealer {
     /// Counts a bundle unless any of it has been counted, and says whether it did. Its hosts get receipts either way.
     pub fn handle_bundle(&mut self, now: Mono, bundle: Bundle) -> bool {
         let age = self.age(now);
+        self.open.has_heard = true;
         let Open { vouched, charges, .. } = &mut self.open;
         let is_new =
             self.books.admit((age, &self.forgotten), &bundle.contributors, charges, |it| {
@@ -213,7 +220,20 @@ impl Sealer {
             return None;
         }
         let stretches = self.advance(now, now_second);
-        hosts.for_each(|host| self.books.settle(&stretches, host, &mut self.open.charges));
+        let (newest, mut late) = (self.progress.until..now_second, BTreeMap::new());
+        for (name, lives) in hosts {
+            let lives = self.books.if_late((&stretches, &newest), name, lives);
+            late.extend((!lives.is_empty()).then(|| (name.clone(), lives)));
+        }
+        for name in self.books.gateways() {
+            late.entry(name.clone())
+                .or_insert_with(|| self.books.if_late((&stretches, &newest), name, []));
+        }
+        let mut awaited = Charges::default();
+        for (name, lives) in late.iter().filter(|(_, lives)| !lives.is_empty()) {
+            self.books.settle(&stretches, (name, lives), &mut self.open.charges);
+            self.books.note_awaited(&newest, (name, lives), &mut awaited);
+        }
         let receipts = self.books.close(self.progress.age, now_second);
 
         let (number, mut files) = (self.number + 1, Vec::new());
@@ -229,7 +249,8 @@ impl Sealer {
             books: name(tailbound_codec::encode(&self.books).into()),
             names: mem::take(&mut self.has_new_names)
                 .then(|| name(tailbound_codec::encode(&self.names).into())),
-            holes: open.holes().map(|(span, block)| (span, name(block.finish()))),
+            holes: open.charges.into_block().map(|(span, block)| (span, name(block.finish()))),
+            awaited: awaited.into_block().map(|(_, block)| name(block.finish())),
             progress: self.progress.clone(),
         };
         self.sealed = Some((seal.books, receipts));
@@ -249,11 +270,13 @@ impl Sealer {
             // No host holds anything older, so that stays unsettled and uncovered.
             Some(_) => settled.gaps(from.max(due.saturating_sub(MEMORY))..due).collect(),
         };
+
         stretches.iter().for_each(|seconds| self.progress.settled.insert(seconds.clone()));
         let first = stretches.first().map(|seconds| seconds.start);
         self.progress.first = first.into_iter().chain(self.progress.first).min();
         self.progress.settled.shrink_to(MAX_SETTLED_STRETCHES);
         (self.progress.until, self.progress.age) = (due, age);
+        self.progress.heard_until = now_second;
         self.progress.latest = self.progress.latest.max(now_second);
         stretches
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ranges::overlap;
+use crate::overlap;
 
 /// A number for each second, kept as its changes. So a day's outage takes as little room as a second's,
 /// and a hole that has been filled takes none.

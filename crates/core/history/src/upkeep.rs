@@ -7,8 +7,7 @@ use tailbound_feed::Tier;
 use crate::{
     Change, Draft, File, Files, Lane, Manifest, Unreadable,
     manifest::{Edit, Hour, Minute},
-    ranges::overlap,
-    rollup,
+    overlap, rollup,
 };
 
 /// By then a minute has all of its seconds that are on time. Late ones are gathered for as long.
@@ -34,9 +33,9 @@ enum Step {
 }
 
 impl Chore {
-    /// Does without a file of which every server has said that it has no sound copy.
-    pub fn lose(file: File) -> Self {
-        Self(Step::Drop(Edit::Lose(file)))
+    /// Does without files of which every server has said that it has no sound copy.
+    pub fn lose(files: Vec<File>) -> Self {
+        Self(Step::Drop(Edit::Lose(files)))
     }
 
     /// Whether it writes nothing. Such a chore should take the place of a draft that has not been proposed yet,
@@ -169,7 +168,7 @@ impl Manifest {
             }
             _ if hours + holes > aim / 2 => (self.hour_to_drop(0))
                 .or_else(|| {
-                    self.holes.first().filter(|_| holes > aim / 2).map(|it| Edit::Lose(it.1))
+                    self.holes.first().filter(|_| holes > aim / 2).map(|it| Edit::Lose(vec![it.1]))
                 })
                 .map(Step::Drop),
             _ => None,

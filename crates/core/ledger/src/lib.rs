@@ -28,6 +28,7 @@ mod import;
 mod job;
 mod keys;
 mod labels;
+mod latency;
 mod lessons;
 mod mentions;
 mod outcome;

@@ -125,10 +125,19 @@ impl World {
             tailbound_codec::decode::<Ledger>(&snapshot).map_err(|error| error.to_string())?;
         ensure(restored == oracle.ledger, || "the ledger changes in a snapshot".into())?;
         for server in self.servers.iter().filter_map(|slot| slot.running.as_ref()) {
-            let totals = server.history.totals();
+            let totals = server.totals.cells();
             for (&job, &served) in &oracle.requests {
-                let windows =
-                    server.history.latency(job, START_SECOND - 3600..START_SECOND + 3600, 3600);
+                let query = tailbound_feed::WindowQuery::requests(
+                    job,
+                    START_SECOND - 3600..START_SECOND + 3600,
+                    3600,
+                );
+                let windows = self
+                    .io
+                    .history
+                    .manifest
+                    .windows((&query, 0), &self.io.history)
+                    .map_err(|error| error.to_string())?;
                 let in_windows = windows.iter().map(|window| window.sketch.count()).sum();
                 let in_total = totals
                     .iter()

@@ -64,6 +64,8 @@ pub struct Io {
     pub now: Time,
     pub random: Xoshiro256PlusPlus,
     pub oracle: Oracle,
+    /// The latency history that the servers have agreed on.
+    pub history: tailbound_history::Ideal,
     /// Links that lose everything, in one direction.
     pub cuts: BTreeSet<(Node, Node)>,
     /// Nodes whose packets may be lost, repeated or held up, with the chance of each.
@@ -81,6 +83,7 @@ impl Io {
             now: Time::ZERO,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             oracle: Oracle::default(),
+            history: Default::default(),
             cuts: BTreeSet::new(),
             flaky: BTreeMap::new(),
             slow: BTreeMap::new(),

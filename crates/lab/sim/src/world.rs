@@ -311,17 +311,6 @@ impl World {
         let Some(server) = &mut slot.running else { return };
         server.tick(&mut self.io);
         slot.damaged &= !server.raft.gate.is_caught_up();
-        if let Some((_, peer)) = server.wants_history.take_if(|(at, _)| *at <= self.io.now) {
-            let reachable = !self.io.cuts.contains(&(Node::Server(peer), Node::Server(index)));
-            let copy = self.servers[peer]
-                .running
-                .as_ref()
-                .filter(|_| reachable)
-                .and_then(Server::copy_history);
-            if let Some(server) = &mut self.servers[index].running {
-                server.history.finish_refill(copy);
-            }
-        }
     }
 
     fn deliver(&mut self, from: Node, to: Node, packet: Packet) {

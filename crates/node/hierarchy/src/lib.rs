@@ -18,7 +18,7 @@ mod witnesses;
 
 use std::process::ExitCode;
 
-pub use hub::{AskError, Hub, HubEvents, HubStats, Provisional};
+pub use hub::{AskError, Hub, HubEvents, HubStats};
 pub use link::parse_address;
 pub use listings::Callees;
 pub use seal::{
@@ -29,8 +29,9 @@ pub use simulated::Simulated;
 pub use tailbound_directory::Stamp;
 pub use tailbound_feed::{
     ALL_BATCH, Account, AccountQuery, Answer, Attempts, Bundle, Cell, Excerpt, FleetTime,
-    FloorOrder, JobWindow, LogChunk, LogQuery, Measured, Member, Named, Question, Recent, Request,
-    RouteReport, Spell, Spill, TaskUse, Unsent, Window, WindowQuery, Worst, called, callee_of,
+    FloorOrder, JobWindow, LogChunk, LogQuery, Measured, Member, Named, Opening, Question, Receipt,
+    Recent, Request, RouteReport, Spell, Spill, TaskUse, Unsent, Window, WindowQuery, Worst,
+    called, callee_of,
 };
 pub use uplink::{Asked, Uplink, UplinkStats};
 pub use witnesses::Witnesses;

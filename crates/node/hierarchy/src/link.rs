@@ -5,7 +5,7 @@ use std::{convert::Infallible, io, mem, time::Duration};
 use parking_lot::Mutex;
 use tailbound_feed::FleetTime;
 use tailbound_model::{Mono, UnixMillis};
-use tailbound_transport::{Sender, clock};
+use tailbound_transport::{Receiver, Sender, clock};
 use tokio::{
     sync::Notify,
     time::{Interval, MissedTickBehavior},
@@ -117,5 +117,12 @@ pub fn parse_address(text: &str) -> Result<String, String> {
             Ok(text.into())
         }
         _ => Err("write a host and port with no scheme, such as 10.0.0.5:7404".into()),
+    }
+}
+
+/// A peer hangs up when it has all that it asked for.
+pub async fn until_hang_up(mut receiver: Receiver) -> Broken {
+    loop {
+        receiver.recv::<()>().await?;
     }
 }

@@ -50,9 +50,9 @@ pub struct UplinkStats {
     pub heard: Mono,
     /// How often it has attached to a relay.
     pub attachments: u64,
-    /// Sketch deltas that some replica has not confirmed.
+    /// Sketch deltas that have no receipt.
     pub backlog: usize,
-    /// Sketch deltas dropped before any server had them.
+    /// Sketch deltas dropped without one.
     pub dropped: u64,
 }
 
@@ -105,7 +105,7 @@ impl Uplink {
         Self::simulate(identity, relays, hello, None)
     }
 
-    /// The same for a host that may be `simulated`. See also [`HostFeed::skip_silent_servers`].
+    /// The same for a host that may be `simulated`. See also [`HostFeed::keep_few`].
     pub fn simulate(
         identity: Identity,
         relays: Vec<String>,
@@ -117,7 +117,7 @@ impl Uplink {
         let mut feed = HostFeed::new(hello, read_clocks().1);
         feed.set_relays(relays.len());
         if simulated.is_some() {
-            feed.skip_silent_servers();
+            feed.keep_few();
         }
         let source = simulated.as_ref().and_then(|it| it.source());
         let shared = Arc::new(Shared {
@@ -288,7 +288,7 @@ impl Uplink {
         self.shared.state.lock().feed.push_attempt(clock::now(), Attempts::one(succeeded, cpu));
     }
 
-    /// Whether every sketch has reached at least one server.
+    /// Whether every sketch has a receipt.
     pub fn is_delivered(&self) -> bool {
         self.shared.state.lock().feed.is_delivered()
     }

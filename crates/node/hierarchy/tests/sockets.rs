@@ -2,22 +2,25 @@
 
 use std::{
     collections::BTreeMap,
-    path::Path,
     sync::{Arc, mpsc},
     time::Duration,
 };
 
-use tailbound_archive::Archive;
-use tailbound_feed::{Channel, Down, FromHost, History, Opening, Up};
+use parking_lot::Mutex;
+use tailbound_feed::{Channel, Down, FromHost, Opening, Up};
 use tailbound_hierarchy::{
-    Account, AccountQuery, Answer, AskError, Asked, Hub, HubEvents, JobWindow, LogChunk, LogQuery,
-    Member, Provisional, Question, Request, Uplink, WindowQuery,
+    Answer, AskError, Asked, Hub, HubEvents, JobWindow, LogChunk, LogQuery, Member, Question,
+    Request, Uplink,
     relay::{Above, Relay},
 };
+use tailbound_historian::Intake;
+use tailbound_history::{Ideal, Life};
 use tailbound_model::{Incarnation, JobId, Millicores, Resources, TaskId, Template, Version};
 use tailbound_patience::eventually;
 use tailbound_sketch::Recorder;
-use tailbound_transport::{Listener, MAX_FRAME_BYTES, Role, connect, testing::TestAuthority};
+use tailbound_transport::{
+    Listener, MAX_FRAME_BYTES, Role, clock, connect, testing::TestAuthority,
+};
 use tailbound_wire::{Assignment, Desired, Digest, Hello, TaskAssignment};
 use tokio::{runtime::Runtime, time::sleep};
 
@@ -27,19 +30,16 @@ struct Server {
     hub: Hub,
     events: HubEvents,
     member: Member,
-    folder: tempfile::TempDir,
+    intake: Arc<Intake>,
 }
 
 fn server(authority: &TestAuthority, name: &str) -> Server {
-    server_in(tempfile::tempdir().unwrap(), authority, name)
-}
-
-fn server_in(folder: tempfile::TempDir, authority: &TestAuthority, name: &str) -> Server {
     let identity = authority.identity(Role::Server, name);
     let listener = Listener::bind(([127, 0, 0, 1], 0).into(), &identity, Hub::CALLERS).unwrap();
     let member = Member { name: name.parse().unwrap(), address: listener.local_addr().to_string() };
-    let (hub, events) = Hub::start(identity, listener, Archive::new(folder.path(), u64::MAX));
-    Server { hub, events, member, folder }
+    let intake = Arc::<Intake>::default();
+    let (hub, events) = Hub::start(identity, listener, intake.clone(), None);
+    Server { hub, events, member, intake }
 }
 
 fn introduce(servers: &[Server]) {
@@ -115,8 +115,35 @@ fn close(hosts: &[Uplink], second: u64) {
     hosts.iter().for_each(|host| host.sketches(Some(second), vec![window.clone()]));
 }
 
-fn counted(server: &Server) -> u64 {
-    server.hub.excerpt(0, u64::MAX).of(JOB).series.requests().count()
+/// Has the server seal what comes to it and send receipts, and returns what gives the requests that it has counted.
+fn count_at(server: &Server) -> impl Fn() -> u64 + use<> {
+    let (hub, intake, history) =
+        (server.hub.clone(), server.intake.clone(), Arc::new(Mutex::new(Ideal::default())));
+    let (shared, mut sealer, mut next) = (history.clone(), history.lock().sealer(clock::now()), 0);
+    tokio::spawn(async move {
+        loop {
+            while let Some((frame, after)) = intake.next(next) {
+                let up: Up = tailbound_codec::decode(&frame).unwrap();
+                sealer.handle_bundle(clock::now(), up.into_bundle().unwrap());
+                next = after;
+            }
+            let (time, no_lives) =
+                ((clock::now(), hub.now().0 / 1000), std::iter::empty::<(_, [Life; 0])>());
+            hub.send_receipts(shared.lock().seal(&mut sealer, time, no_lives).unwrap());
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    move || {
+        let history = history.lock();
+        history
+            .manifest
+            .excerpt(0..u64::MAX, None, &*history)
+            .unwrap()
+            .of(JOB)
+            .series
+            .requests()
+            .count()
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -135,30 +162,39 @@ async fn counts_stay_exact_while_relays_pause_and_die_and_a_server_is_replaced()
     };
     let hosts: Vec<_> = (0..12).map(|index| start(format!("host-{index}"))).collect();
     let first = servers[0].hub.now().0 / 1000 - 10;
-    let all_have = async |servers: &[Server], seconds: u64| {
-        let exact = || servers.iter().all(|server| counted(server) == seconds * 1200);
-        eventually(&format!("{seconds} seconds are exact on every replica"), exact).await;
+    let counted = count_at(&servers[0]);
+    // Only a later delta can show that one was lost, so the hosts go on closing idle seconds.
+    let all_have = async |seconds: u64| {
+        let (mut idle, mut at) = (first - 1000 * seconds, std::time::Instant::now());
+        let exact = || {
+            if at.elapsed() > Duration::from_secs(1) {
+                (idle, at) = (idle + 1, std::time::Instant::now());
+                hosts.iter().for_each(|host| host.sketches(Some(idle), Vec::new()));
+            }
+            counted() == seconds * 1200 && hosts.iter().all(Uplink::is_delivered)
+        };
+        eventually(&format!("{seconds} seconds are exact and have receipts"), exact).await;
     };
 
     close(&hosts, first);
-    all_have(&servers, 1).await;
+    all_have(1).await;
 
     // What the paused relay was sent comes out late, after the hosts have sent it another way.
     let paused = leaves[0].pause();
     close(&hosts, first + 1);
-    all_have(&servers, 2).await;
+    all_have(2).await;
     drop(paused);
 
     top.pop();
     close(&hosts, first + 2);
-    all_have(&servers, 3).await;
+    all_have(3).await;
 
     // The newcomer has an address that no relay was given, and the only seed is gone.
     servers[2] = server(&authority, "d");
     introduce(&servers);
     close(&hosts, first + 3);
-    all_have(&servers, 4).await;
-    eventually("all deltas are released", || hosts.iter().all(|h| h.stats().backlog == 0)).await;
+    all_have(4).await;
+    eventually("the newcomer has relays", || servers[2].hub.relays() == 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -259,57 +295,11 @@ async fn a_host_that_speaks_for_another_is_cut_off_and_cannot_go_round_the_relay
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_server_that_misses_a_host_answers_with_its_peers_count() {
-    let authority = TestAuthority::default();
-    let servers = ["a", "b"].map(|name| server(&authority, name));
-    // Neither names the other yet, so each relay keeps to its one server and no history is copied.
-    let relays = servers.each_ref().map(|server| {
-        RelayNode::start(&authority, Above::Servers(vec![server.member.address.clone()]))
-    });
-    let hosts = relays.each_ref().map(|relay| {
-        let identity = authority.identity(Role::Agent, "host");
-        Uplink::start(identity, vec![relay.address.clone()], hello("host")).0
-    });
-    let second = servers[0].hub.now().0 / 1000;
-    close(&hosts, second);
-    close(&hosts[1..], second + 1);
-    // So far ahead that it stays unsettled, and is not short.
-    let unsettled = second + 28;
-    let mut recorder = Recorder::default();
-    recorder.record_many(Duration::from_millis(3), false, 7);
-    hosts[1].sketches(None, vec![JobWindow::of_spans(JobId(2), unsettled, recorder.summary())]);
-    let newest = || WindowQuery::requests(JobId(2), unsettled..unsettled + 1, 1);
-    eventually("the first server to give the second up", || {
-        let settled = servers[0].hub.now().0 / 1000 > second + 5;
-        let ahead = servers[1].hub.excerpt(0, u64::MAX).of(JobId(2)).series.requests().count();
-        settled && ahead == 7 && servers.each_ref().map(counted) == [100, 200]
-    })
-    .await;
-    drop(relays);
-    introduce(&servers);
-
-    let fullest = async {
-        loop {
-            let query = WindowQuery::requests(JOB, second..second + 2, 1);
-            let (windows, _) = servers[0].hub.latency(query).await;
-            if windows.iter().map(|w| (w.sketch.count(), w.coverage)).eq([(100, 1.0); 2])
-                && servers[0].hub.latency(newest()).await.0.iter().map(|w| w.sketch.count()).eq([7])
-            {
-                return;
-            }
-            sleep(Duration::from_millis(20)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), fullest).await.expect("the peer's window");
-    assert_eq!(counted(&servers[0]), 100);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_full_relay_turns_a_host_away_until_another_leaves() {
     let authority = TestAuthority::default();
     let server = server(&authority, "a");
     let above = Above::Servers(vec![server.member.address.clone()]);
-    let relay = RelayNode::with_room(&authority, above, 2);
+    let (relay, counted) = (RelayNode::with_room(&authority, above, 2), count_at(&server));
     let shows = |line: &str| relay.relay.metrics().contains(&format!("\ntailbound_relay_{line}\n"));
     let start = |name: &str| {
         let identity = authority.identity(Role::Agent, name);
@@ -321,10 +311,10 @@ async fn a_full_relay_turns_a_host_away_until_another_leaves() {
     let late = [start("late")];
     close(&late, server.hub.now().0 / 1000);
     eventually("a refusal", || !shows("hosts_turned_away_total 0")).await;
-    assert!(shows("children 2") && counted(&server) == 0);
+    assert!(shows("children 2") && counted() == 0);
 
     drop(first);
-    eventually("the late host's window", || counted(&server) == 100).await;
+    eventually("the late host's window", || counted() == 100).await;
 }
 
 /// A leader, a relay and a host that holds its first assignment.
@@ -437,108 +427,6 @@ async fn readers_of_logs_wait_at_the_server_and_not_in_front_of_a_hosts_measurem
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_window_is_on_the_disk_by_the_time_that_it_is_shown() {
-    let authority = TestAuthority::default();
-    let server = server(&authority, "a");
-    let relay = RelayNode::start(&authority, Above::Servers(vec![server.member.address.clone()]));
-    let identity = authority.identity(Role::Agent, "host");
-    let hosts = [Uplink::start(identity, vec![relay.address.clone()], hello("host")).0];
-    let first = server.hub.now().0 / 1000;
-    // More than one, since a regular checkpoint may happen to fall in between.
-    for seconds in 1..=3 {
-        close(&hosts, first + seconds);
-        eventually("the second", || counted(&server) == 100 * seconds).await;
-        let query = WindowQuery::requests(JOB, first..first + 10, 10);
-        let windows = loop {
-            if let (windows, Ok(())) = server.hub.latency(query.clone()).await {
-                break windows;
-            }
-            sleep(Duration::from_millis(20)).await;
-        };
-        assert_eq!(windows[0].sketch.count(), 100 * seconds);
-        let after_crash = tempfile::tempdir().unwrap();
-        let [from, to] = [&server.folder, &after_crash].map(|it| it.path().join("history.redb"));
-        std::fs::write(to, read_at_rest(&from)).unwrap();
-        let kept = Archive::new(after_crash.path(), u64::MAX).load().unwrap();
-        let windows = History::resume(Incarnation(1), first, kept).latency(JOB, 0..first + 10, 1);
-        assert_eq!(windows.iter().map(|it| it.sketch.count()).sum::<u64>(), 100 * seconds);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_history_that_cannot_be_opened_is_not_taken_for_an_empty_one() {
-    let folder = tempfile::tempdir().unwrap();
-    let file = folder.path().join("history.redb");
-    std::fs::create_dir(&file).unwrap();
-    let server = server_in(folder, &TestAuthority::default(), "a");
-    let has_history = async || server.hub.caught_up(tokio::time::Instant::now()).await;
-    server.hub.flush().await;
-    assert_eq!(has_history().await, Err(Provisional::Unreadable));
-    let query = AccountQuery { seconds: 0..u64::MAX, ..AccountQuery::default() };
-    assert_eq!(server.hub.account(&query).1, Err(Provisional::Unreadable));
-    std::fs::remove_dir(file).unwrap();
-    server.hub.flush().await;
-    assert_eq!((has_history().await, server.hub.account(&query).1), (Ok(()), Ok(())));
-}
-
-/// The file as it was at one moment, though it may be written at any.
-fn read_at_rest(path: &Path) -> Vec<u8> {
-    loop {
-        let [first, second] = [(); 2].map(|()| std::fs::read(path).unwrap());
-        if first == second {
-            return first;
-        }
-    }
-}
-
-fn in_a_minute() -> tokio::time::Instant {
-    tokio::time::Instant::now() + Duration::from_secs(60)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_reader_of_a_starting_server_is_answered_at_its_own_deadline() {
-    let authority = TestAuthority::default();
-    let (own, silent) =
-        (server(&authority, "a"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let address = silent.local_addr().unwrap().to_string();
-    own.hub.set_members(vec![own.member.clone(), Member { name: "b".parse().unwrap(), address }]);
-    tokio::select! {
-        biased;
-        _ = own.hub.caught_up(in_a_minute()) => panic!("the reader waited for the whole start"),
-        hurried = own.hub.caught_up(tokio::time::Instant::now()) => {
-            assert_eq!(hurried, Err(Provisional::Copying));
-        }
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn only_a_server_that_has_had_the_history_does_without_its_peers_word() {
-    let authority = TestAuthority::default();
-    let [founder, newcomer, restarted] = ["a", "b", "c"].map(|name| server(&authority, name));
-    founder.hub.set_members(vec![founder.member.clone()]);
-    founder.hub.set_leading(true);
-    restarted.hub.flush().await;
-    let disk = tempfile::tempdir().unwrap();
-    let [from, to] = [&restarted.folder, &disk].map(|it| it.path().join("history.redb"));
-    std::fs::write(to, read_at_rest(&from)).unwrap();
-    let restarted = server_in(disk, &authority, "c");
-
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let peer =
-        Member { name: "d".parse().unwrap(), address: silent.local_addr().unwrap().to_string() };
-    for server in [&founder, &newcomer, &restarted] {
-        server.hub.set_members(vec![server.member.clone(), peer.clone()]);
-    }
-    eventually("the founder", || !founder.hub.is_copying_history()).await;
-    sleep(Duration::from_secs(4)).await;
-    assert!(newcomer.hub.is_copying_history() && restarted.hub.is_copying_history());
-    assert_eq!(founder.hub.caught_up(in_a_minute()).await, Ok(()));
-    assert_eq!(newcomer.hub.caught_up(in_a_minute()).await, Err(Provisional::Copying));
-    let (_, settled) = newcomer.hub.latency(WindowQuery::requests(JOB, 0..60, 1)).await;
-    assert_eq!(settled, Err(Provisional::Copying));
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_server_whose_peers_are_slow_to_answer_does_not_go_by_what_it_knew() {
     let authority = TestAuthority::default();
     let (own, stalled) =
@@ -549,50 +437,6 @@ async fn a_server_whose_peers_are_slow_to_answer_does_not_go_by_what_it_knew() {
     own.hub.consult_peers().await;
     // With no peer's word it has listened for itself, for long enough to have a verdict.
     assert_eq!(own.hub.absences().len(), 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn servers_that_began_empty_take_each_others_word_only_if_no_other_is_silent() {
-    let authority = TestAuthority::default();
-    let servers = ["a", "b"].map(|name| server(&authority, name));
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = silent.local_addr().unwrap().to_string();
-    let mut members = Vec::from_iter(servers.iter().map(|server| server.member.clone()));
-    members.push(Member { name: "c".parse().unwrap(), address });
-    servers.iter().for_each(|server| server.hub.set_members(members.clone()));
-    for server in &servers {
-        assert_eq!(server.hub.caught_up(in_a_minute()).await, Err(Provisional::Copying));
-    }
-    introduce(&servers);
-    eventually("both", || servers.iter().all(|server| !server.hub.is_copying_history())).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_account_has_what_only_a_peer_has_counted() {
-    let authority = TestAuthority::default();
-    let servers = ["a", "b"].map(|name| server(&authority, name));
-    servers[1].hub.set_members(vec![servers[1].member.clone()]);
-    servers[1].hub.set_leading(true);
-    let above = Above::Servers(vec![servers[1].member.address.clone()]);
-    let relay = RelayNode::start(&authority, above);
-    let identity = authority.identity(Role::Agent, "host");
-    let hosts = [Uplink::start(identity, vec![relay.address.clone()], hello("host")).0];
-    let (name, promise) =
-        ("web".parse().unwrap(), tailbound_model::Promise { targets: Vec::new(), rate: 1 });
-    let no_hosts = std::iter::empty::<(_, std::iter::Empty<_>)>();
-    servers[1].hub.expect(no_hosts, [(JOB, &name, &promise)].into_iter());
-    let second = servers[1].hub.now().0 / 1000;
-    close(&hosts, second);
-    let query = AccountQuery { seconds: second..second + 1, ..AccountQuery::default() };
-    let requests = |account: &Account| account.services.first().map(|it| it.2.sketch.count());
-    eventually("the second", || requests(&servers[1].hub.account(&query).0) == Some(100)).await;
-
-    let (mut account, _) = servers[0].hub.account(&query);
-    assert_eq!(requests(&account), None);
-    account.seconds = query.seconds.clone();
-    servers[0].hub.set_members(servers.iter().map(|server| server.member.clone()).collect());
-    servers[0].hub.complete(&mut account, query, Duration::from_secs(10)).await;
-    assert_eq!(requests(&account), Some(100));
 }
 
 #[tokio::test(flavor = "multi_thread")]

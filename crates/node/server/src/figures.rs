@@ -1,9 +1,14 @@
 //! A job's present figures, worked out and worded once for every screen.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use tailbound_api::{Measured, MeasuredTail, Misses, Note, Source, Throttled};
 use tailbound_hierarchy::{Excerpt, Recent, called};
+use tailbound_history::Manifest;
 use tailbound_ledger::{Job, Ledger};
 use tailbound_model::{JobId, Quantile, duration_text, grouped};
 use tailbound_planner::{Survey, names_spans};
@@ -20,10 +25,26 @@ const RECENT_SECONDS: u64 = 10;
 /// The newest seconds are left out, since their requests are still on their way.
 const ARRIVING_SECONDS: u64 = 2;
 
-/// Every job's latest requests.
-pub fn recent(replica: &Replica) -> Excerpt {
-    let to = (replica.hub.now().0 / 1000).saturating_sub(ARRIVING_SECONDS);
-    replica.hub.excerpt(to.saturating_sub(RECENT_SECONDS), to)
+/// If the history is more seconds behind than this, its silence shows as a lack of coverage.
+const SETTLING_SECONDS: u64 = 3;
+/// The wait for a file that a majority has, and this server is about to get.
+const FILES_AWAITED: Duration = Duration::from_millis(500);
+
+/// The latest requests of every job, or of `only` one.
+pub fn recent(replica: &Replica, only: Option<JobId>) -> Excerpt {
+    let latest = (replica.hub.now().0 / 1000).saturating_sub(ARRIVING_SECONDS);
+    let to =
+        replica.history.pin().heard_until().clamp(latest.saturating_sub(SETTLING_SECONDS), latest);
+    excerpt(replica, to.saturating_sub(RECENT_SECONDS)..to, only)
+}
+
+/// It blocks on the disk. What this server lacks shows as a lack of coverage.
+pub fn excerpt(replica: &Replica, seconds: Range<u64>, only: Option<JobId>) -> Excerpt {
+    let only = only.map(|job| [job, called(job)]);
+    let read = |manifest: &Manifest, files: &_| {
+        manifest.excerpt(seconds.clone(), only.as_ref().map(|it| &it[..]), files)
+    };
+    replica.history.read_what_is_here(FILES_AWAITED, read).unwrap_or_default()
 }
 
 /// Whether the job may have had requests lately of which nothing is known.

@@ -54,7 +54,7 @@ pub fn summarise(replica: &Replica, survey: &Survey, scope: &Scope) -> Fleet {
         harvest.leftover_cpu +=
             (host.hello.capacity.cpu - digest.committed_cpu - digest.other_cpu).cores();
     }
-    let (now, recent) = (replica.hub.now(), figures::recent(replica));
+    let (now, recent) = (replica.hub.now(), figures::recent(replica, None));
     let services: Vec<_> = views::services(ledger).collect();
     let share = all_hosts.len().div_ceil(rayon::current_num_threads()).max(1);
     let censuses: Vec<_> = all_hosts.par_chunks(share).map(|hosts| survey.census(hosts)).collect();

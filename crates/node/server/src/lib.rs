@@ -16,11 +16,12 @@ mod credentials;
 mod dashboard;
 mod epochs;
 mod erasure;
-mod expected;
+
 mod figures;
 mod fleet;
 mod folder;
 mod formation;
+mod history;
 mod host_usage;
 mod http;
 mod lanes;

@@ -68,6 +68,7 @@ pub struct Replica {
     pub folder: Folder,
     pub consensus: Consensus<Replicated>,
     pub hub: Hub,
+    pub history: crate::history::History,
     pub admission: Admission,
     pub planners: Planners,
     pub measurements: Measurements,

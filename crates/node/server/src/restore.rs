@@ -11,7 +11,7 @@ use tailbound_transport::{Authority, Identity, NodeName, Peer, Role, write_priva
 use crate::{
     credentials, epochs,
     folder::{Folder, first_admin},
-    formation,
+    formation, history,
     options::{Options, Ports},
     replica::Replicated,
     rescue, revocations,
@@ -70,6 +70,7 @@ impl Folder {
         let tokens = Tokens::of(options);
         let admin = credentials::token_text(rand::random());
         let mut kept = Vec::new();
+        let manifest = history::after_restore(self.dir.path(), source)?;
         let amend = |state: &mut Replicated| {
             let ledger = state.0.ledger_mut();
             let is_own = stored.as_ref().is_some_and(|stored| has_authority_of(ledger, stored));
@@ -81,6 +82,7 @@ impl Folder {
                 ledger.replace_authority(Secret::new(new.to_pem()));
             }
             ledger.await_lists(has_list);
+            manifest.into_iter().for_each(|it| ledger.replace_manifest(it));
             if let Some(servers) = options.servers.or(options.rehearse.then_some(NonZeroU32::MIN)) {
                 ledger.expect_servers(servers);
             }

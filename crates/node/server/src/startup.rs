@@ -3,22 +3,23 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tailbound_archive::Archive;
 use tailbound_consensus::{Config, Consensus, Hold, Source, forks_kept_in};
 use tailbound_hierarchy::{Hub, HubEvents};
-use tailbound_transport::{Authority, Listener, clock, daemon, enrol, https, vital};
+use tailbound_historian::{Historian, Intake};
+
+use tailbound_transport::{Authority, Identity, Listener, clock, daemon, enrol, https, vital};
 use tokio::{runtime::Handle, task::JoinSet, time::sleep};
 
 use crate::{
     credentials::AuthorityCopy,
-    epochs, erasure, expected,
+    epochs, erasure,
     folder::Folder,
-    host_usage,
+    history, host_usage,
     http::{self, Capacity, Forwarder},
     lanes, measurements,
     options::{Options, Port, Ports},
     publisher,
-    replica::Replica,
+    replica::{Replica, Replicated},
     rescue, revocations, routes,
     seeds::Finder,
 };
@@ -63,6 +64,7 @@ pub async fn run(options: Options, feed: &Handle, fleet: &Handle) -> Result<Endi
         identity: identity.clone(),
         init: folder.is_initialising(),
     };
+    let is_new = folder.is_initialising();
     let consensus = Consensus::start(config).await?;
     if folder.is_initialising() {
         folder.finish_initialising(&consensus).await?;
@@ -74,28 +76,30 @@ pub async fn run(options: Options, feed: &Handle, fleet: &Handle) -> Result<Endi
     folder.forks = forks_kept_in(&folder.log_path())?;
     tokio::spawn(vital::task(finder.run(consensus.clone())));
 
-    let applied = consensus.applied().borrow().state.0.ledger().access().clone();
-    if let Some(pem) = &applied.authority {
-        let of_ledger = Authority::from_pem(pem.expose())?;
-        ensure!(
-            of_ledger.certificate_pem().trim() == identity.authority_pem().trim(),
-            "this server's data and its certificate have different authorities, as when a restore \
-             or a recovery was cut short; run that command again"
-        );
-    }
-    identity.revoke(applied.revoked_since(&Default::default()));
+    check_identity(&identity, &consensus)?;
+    let (files, recorded) = history::open(folder.dir.path(), &consensus)?;
+    let (intake, recorded) = (Arc::<Intake>::default(), recorded.filter(|_| !is_new));
     let (hub, events) = {
         let _on_feed = feed.enter();
         let listener = Listener::bind(ports.feed.bind, &identity, Hub::CALLERS)
             .with_context(|| busy("--feed", &ports.feed))?;
-        // The rest is for the file's index, its partly filled pages and those that await reuse.
-        let archive = Archive::new(folder.dir.path(), options.history_size.0 / 8 * 7);
-        Hub::start(identity.clone(), listener, archive)
+        Hub::start(identity.clone(), listener, intake.clone(), recorded)
     };
     let (admission, submissions) = lanes::queue();
-    let replica = Arc::new(Replica {
+    let (forwarder, name) = (Forwarder::new(&identity)?, identity.name().clone());
+    // The rest is for the last few seconds' files that await deletion, and those that are not committed yet.
+    let (place, max_bytes) =
+        ((options.node.data_dir.as_path(), files), options.history_size.0 / 8 * 7);
+    let replica = Arc::new_cyclic(|replica| Replica {
+        history: Historian::new(
+            history::Seat::new(replica.clone()),
+            name,
+            place,
+            intake,
+            max_bytes,
+        ),
         me,
-        forwarder: Forwarder::new(&identity)?,
+        forwarder,
         identity,
         folder,
         consensus,
@@ -111,6 +115,21 @@ pub async fn run(options: Options, feed: &Handle, fleet: &Handle) -> Result<Endi
         capacity: Capacity::new(http::listen::max_connections()),
     });
     serve_to_the_end(&replica, &ports, serve(&replica, &ports, fleet, events, submissions)).await
+}
+
+/// Also tells the identity whom the stored ledger has revoked.
+fn check_identity(identity: &Identity, consensus: &Consensus<Replicated>) -> Result<()> {
+    let applied = consensus.applied().borrow().state.0.ledger().access().clone();
+    if let Some(pem) = &applied.authority {
+        let of_ledger = Authority::from_pem(pem.expose())?;
+        ensure!(
+            of_ledger.certificate_pem().trim() == identity.authority_pem().trim(),
+            "this server's data and its certificate have different authorities, as when a restore \
+             or a recovery was cut short; run that command again"
+        );
+    }
+    identity.revoke(applied.revoked_since(&Default::default()));
+    Ok(())
 }
 
 /// Serves the API while the other `parts` run, and then does what their ending calls for.
@@ -132,7 +151,7 @@ async fn serve_to_the_end(
     if !matches!(result, Ok(Ending::Removed)) {
         api.abort_all();
     }
-    tokio::join!(replica.consensus.shutdown(), replica.hub.flush());
+    tokio::join!(replica.consensus.shutdown(), replica.history.save());
     match result {
         Ok(Ending::Outranked(epoch)) => epochs::begin_after(replica, epoch)?,
         // It stays, to tell the cluster and its operator.
@@ -157,7 +176,7 @@ async fn serve(
     parts.spawn_on(measurements::follow(replica.clone(), events.digests, events.calls), fleet);
     parts.spawn_on(publisher::run(replica.clone()), fleet);
     parts.spawn_on(crate::callees::publish(replica.clone()), fleet);
-    parts.spawn_on(expected::follow(replica.clone()), fleet);
+    parts.spawn_on(history::run(replica.clone(), events.peers), fleet);
     parts.spawn(crate::witnesses::inquire(replica.clone()));
     parts.spawn(revocations::record(replica.clone()));
     parts.spawn(revocations::bring_back(replica.clone()));

@@ -4,7 +4,7 @@
 
 use std::{cell::RefCell, fs, path::PathBuf};
 
-use tailbound_archive::Archive;
+use tailbound_historian::Folder;
 use tailbound_transport::write_private;
 
 thread_local! {
@@ -29,6 +29,6 @@ fn a_new_history_and_a_new_folder_of_keys_are_named_durably() {
 
     write_private(&root.join("tls/key"), b"key").unwrap();
     let keys = is_durable("tls") && is_durable("tls/key");
-    Archive::new(&root, 1 << 20).adopt(&[]).unwrap();
-    assert_eq!((keys, is_durable("history.redb")), (true, true));
+    Folder::open(&root).unwrap();
+    assert_eq!((keys, is_durable("history")), (true, true));
 }

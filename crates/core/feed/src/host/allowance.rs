@@ -2,9 +2,9 @@
 
 use tailbound_model::Mono;
 
-/// A token bucket that may go into debt, since a round of resends goes whole.
+/// A token bucket that may go into debt. The default has no limit.
 #[derive(Debug, Default)]
-pub(super) struct Allowance {
+pub struct Allowance {
     limit: Option<f32>,
     credit: f32,
     at: Mono,
@@ -25,11 +25,11 @@ impl Allowance {
         self.limit.is_none_or(|limit| limit >= 1.0)
     }
 
-    pub fn has_credit(&self) -> bool {
+    pub(super) fn has_credit(&self) -> bool {
         self.limit.is_none() || self.credit >= 1.0
     }
 
-    pub fn spend(&mut self, deltas: usize) {
+    pub(super) fn spend(&mut self, deltas: usize) {
         self.credit -= deltas as f32;
     }
 }

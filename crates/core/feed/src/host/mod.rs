@@ -2,13 +2,14 @@
 
 mod allowance;
 mod calls;
-mod inherited;
+mod delta;
 mod lease;
 mod lived;
-pub(crate) mod outbox;
+mod outbox;
+mod receipt;
 mod replicas;
 mod reports;
-mod resends;
+mod spill;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,17 +23,17 @@ use tailbound_wire::{
     Unwatched,
 };
 
-use self::{
-    allowance::Allowance, calls::Calls, inherited::Inherited, outbox::Outbox, replicas::Replicas,
-    reports::Reports,
-};
 pub use self::{
-    inherited::{Spill, Unsent},
+    allowance::Allowance,
     lease::Lease,
+    outbox::{HOST_RETENTION, MAX_STARTS, Outbox, Way},
+    receipt::Receipt,
+    spill::{Spill, Unsent},
 };
+use self::{calls::Calls, delta::Maker, replicas::Replicas, reports::Reports};
 use crate::{
     Attempts, Beacon, Down, FleetClock, FleetTime, FloorOrder, FromHost, HOST_PATIENCE, JobWindow,
-    RouterReport, ToHost, Up, load::Told,
+    Ranges, RouterReport, ToHost, Up, load::Told,
 };
 
 const HELLO_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,6 +46,9 @@ const FLOORS_REMEMBERED: usize = 512;
 
 /// How many of the replicas that its router finds healthy a host lists each second.
 const SAMPLED_REPLICAS: usize = 16;
+/// The most that a host keeps of its unconfirmed deltas, and the same for one that shares its process with thousands.
+const KEPT_BYTES: usize = 16 << 20;
+const FEW_BYTES: usize = 1 << 20;
 
 /// Something that the rest of the host must act on.
 #[derive(Clone, Debug, PartialEq)]
@@ -101,7 +105,9 @@ pub struct HostFeed {
     /// When the relay last sent anything.
     heard: Mono,
     allowance: Allowance,
-    inherited: Vec<Inherited>,
+    maker: Maker,
+    /// The last delta that each server of release 0.5 has counted in order, by its receipts since the last poll.
+    lacked: BTreeMap<Incarnation, u64>,
     digest: Option<FromHost>,
     digest_due: bool,
     digests: u64,
@@ -112,6 +118,7 @@ impl HostFeed {
     /// A host that has said nothing yet. `own` is its own wall clock.
     pub fn new(hello: Hello, own: FleetTime) -> Self {
         Self {
+            outbox: Outbox::new(hello.incarnation, KEPT_BYTES),
             hello,
             hello_at: Some(Mono(0)),
             held: None,
@@ -126,13 +133,14 @@ impl HostFeed {
             clock: FleetClock::of_host(own),
             replicas: Replicas::default(),
             reports: Reports::default(),
-            outbox: Outbox::default(),
+
             calls: Calls::default(),
             call_report: None,
             relay: Told::default(),
             heard: Mono(0),
             allowance: Allowance::default(),
-            inherited: Vec::new(),
+            maker: Maker::default(),
+            lacked: BTreeMap::new(),
             digest: None,
             digest_due: false,
             digests: 0,
@@ -140,11 +148,9 @@ impl HostFeed {
         }
     }
 
-    /// Keeps deltas for a silent server for half a minute, and few of them for any. For
-    /// hosts that share one process by the thousand, and so are never on two sides of a split.
-    pub fn skip_silent_servers(&mut self) {
-        self.replicas.skip_silent = true;
-        self.outbox.max_bytes = Some(outbox::FEW_BYTES);
+    /// Keeps few deltas. For hosts that share one process by the thousand.
+    pub fn keep_few(&mut self) {
+        self.outbox.max_bytes = FEW_BYTES;
     }
 
     /// Takes the number of relays that it may attach to.
@@ -152,30 +158,25 @@ impl HostFeed {
         self.can_move = count > 1;
     }
 
-    /// Whether every request that was handed over has reached at least one replica.
+    /// Whether every request that was handed over has a receipt.
     pub fn is_delivered(&self) -> bool {
         self.outbox.is_delivered()
     }
 
     /// How to change the copy for the agent's next start, which has the deltas up to `saved`. It
-    /// grows only while some server lacks a delta that is `late` old, or is slow to write one. An agent
-    /// that stops gives no time, and then the copy gets all that a server could still lose in a crash.
+    /// grows only while a delta that is `late` old has no receipt.
     pub fn spill(&self, now: Mono, late: Duration, saved: u64) -> Option<Spill> {
-        let safe = match late.is_zero() || self.outbox.is_long_unwritten(now) {
-            true => self.replicas.stored_by_all(),
-            false => self.replicas.counted_by_all(),
-        };
-        self.outbox.spill(now - late, safe, saved)
+        self.outbox.spill(now - late, saved)
     }
 
-    /// Also sends what an earlier start had spilled, to each server that lacks it.
+    /// Also sends what an earlier start had spilled, if the servers lack it. Give the latest start first.
     pub fn inherit(&mut self, start: Incarnation, deltas: Vec<Unsent>) {
-        self.inherited.extend(Inherited::new(start, deltas));
+        self.outbox.inherit(start, deltas.iter().map(|it| &*it.0));
     }
 
-    /// Whether some server may still need what was inherited from `start`.
+    /// Whether the servers may still need what was inherited from `start`.
     pub fn is_resending(&self, start: Incarnation) -> bool {
-        self.inherited.iter().any(|earlier| earlier.incarnation == start)
+        self.outbox.holds(start)
     }
 
     /// The mapping from this host's clock to fleet seconds.
@@ -191,11 +192,11 @@ impl HostFeed {
     /// Takes the last agent's [`HostFeed::learned_time`], which holds until a server is heard.
     pub fn resume_time(&mut self, now: Mono, earlier: FleetTime) {
         // The second that is open may have begun just before.
-        self.outbox.lived.follow_another(earlier.second(now).saturating_sub(1));
+        self.maker.lived.follow_another(earlier.second(now).saturating_sub(1));
         self.clock.resume(earlier);
     }
 
-    /// How many deltas wait for receipts, and how many were dropped before any replica had them.
+    /// How many deltas wait for receipts, and how many were dropped without one.
     pub fn backlog(&self) -> (usize, u64) {
         (self.outbox.len(), self.outbox.dropped)
     }
@@ -277,9 +278,10 @@ impl HostFeed {
     /// `windows` lists every measured task; each second is closed once, even if it is empty.
     pub fn push_sketches(&mut self, now: Mono, closed: Option<u64>, mut windows: Vec<JobWindow>) {
         windows.extend(self.calls.take(self.clock.time(), closed));
-        let sender = (&self.hello.host, self.hello.incarnation);
-        let resending = self.inherited.iter().map(|it| (it.incarnation, it.closed.clone()));
-        self.outbox.push((now, &self.clock), sender, closed, windows, resending.collect());
+        if let Some(delta) = self.maker.make((now, &self.clock), &self.hello.host, closed, windows)
+        {
+            self.outbox.push(now, delta, self.clock.learned().is_none().then(|| self.clock.time()));
+        }
     }
 
     /// Takes a report from one of the router's workers, or `None` when that worker has gone. Its
@@ -314,7 +316,7 @@ impl HostFeed {
 
     /// Counts an attempt at a batch task that has ended. It goes up with the next sketches.
     pub fn push_attempt(&mut self, now: Mono, attempt: Attempts) {
-        self.outbox.attempts.entry(self.clock.time().second(now)).or_default().merge(attempt);
+        self.maker.attempts.entry(self.clock.time().second(now)).or_default().merge(attempt);
     }
 
     /// The host has a new relay, and what it sent through the last one may be lost.
@@ -335,13 +337,21 @@ impl HostFeed {
         match down {
             Down::Pulse(beacons) => self.handle_pulse(now, own, &beacons),
             Down::Load(load) => self.relay.handle_load(load),
-            Down::Host(host, start, ToHost::Receipt { replica, through, stored })
-                if host == self.hello.host =>
-            {
-                let own = (start == self.hello.incarnation).then_some(&mut self.replicas);
-                let earlier = self.inherited.iter_mut().find(|it| it.incarnation == start);
-                let replica = own.or(earlier.map(|it| &mut it.replicas))?.each.get_mut(&replica)?;
-                (replica.through, replica.stored) = (through, stored);
+            Down::Host(
+                host,
+                start,
+                ToHost::Receipt { replica, through, mut stored, heard, mut done },
+            ) if host == self.hello.host => {
+                // Servers that have gone back to release 0.5 each count for themselves.
+                if replica != Receipt::MAJORITY {
+                    (start == self.hello.incarnation).then_some(())?;
+                    stored = self.replicas.handle_stored(replica, stored);
+                    self.lacked.insert(replica, through);
+                }
+                if done.is_empty() {
+                    done.push_mut((start, Ranges::default())).1.insert(0..stored.saturating_add(1));
+                }
+                self.outbox.handle_receipt((start, heard), &done);
             }
             Down::Host(host, incarnation, message)
                 if host == self.hello.host && incarnation == self.hello.incarnation =>
@@ -363,7 +373,7 @@ impl HostFeed {
         self.relay.handle_pulse();
         self.clock.handle_beacons(now, own, beacons);
         self.replicas.handle_pulse(now, beacons);
-        self.inherited.iter_mut().for_each(|earlier| earlier.replicas.handle_pulse(now, beacons));
+
         let leaders = || beacons.iter().filter(|beacon| beacon.leading).map(|one| one.replica);
         if !leaders().any(|leader| Some(leader) == self.leader)
             && let Some(leader) = leaders().next()
@@ -462,14 +472,14 @@ impl HostFeed {
         out.extend(self.call_report.take().map(|(second, calls)| Up::Calls(second, calls)));
         // A server could not tell whether a delta's date is wrong, or its own clock.
         if let Some(time) = self.clock.learned() {
-            self.outbox.correct_guesses(time);
-            self.outbox.is_relay_large = self.relay.load.is_large();
+            self.outbox.handle_time(now, time, self.clock.own());
             // A relay may be too busy even to say so.
             let (is_silent, allowance) = (self.is_relay_silent(now), &mut self.allowance);
             allowance.refill(now, if is_silent { Some(0.0) } else { self.relay.load.limit });
-            self.outbox.poll(now, &mut self.replicas, allowance, &mut out);
-            self.inherited
-                .retain_mut(|earlier| earlier.poll(now, &self.clock, allowance, &mut out));
+            out.extend(self.outbox.poll(now, allowance).into_iter().map(|(way, it)| way.carry(it)));
+            for (replica, through) in std::mem::take(&mut self.lacked) {
+                out.extend(self.outbox.lost_after(through).map(|it| Up::Resent(replica, it)));
+            }
         }
         out
     }

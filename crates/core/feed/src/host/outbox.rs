@@ -1,50 +1,69 @@
-//! A host's sketch deltas, kept until every replica has them on its disk.
+//! A host's deltas, kept until a majority of the servers has them.
+//!
+//! Relays merge resent deltas too, and one that was counted before would spoil the whole bundle. So silence is
+//! no reason to resend. As in TCP's RACK, a delta is lost only if a receipt lacks it and names one that left later.
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    iter, mem,
-    ops::Range,
+    mem,
     time::Duration,
 };
 
-use tailbound_model::{HostName, Incarnation, Mono};
+use tailbound_model::{Incarnation, Mono};
 
-use super::{
-    allowance::Allowance,
-    inherited::{Spill, Unsent},
-    lived::Lived,
-    replicas::Replicas,
-    resends::{FULL_BURST, RESEND_AFTER},
-};
-use crate::{
-    ALL_BATCH, Attempts, Bundle, Cell, Contributor, FleetClock, FleetTime, JobWindow, Up, Vouch,
-    bundle::MAX_AHEAD_SECONDS, callee_of, relay::BACKLOG_HELD,
-};
+use super::{Allowance, Spill, Unsent};
+use crate::{Bundle, Cell, FleetTime, Ranges, Up};
 
-/// How long a host keeps its windows for a server that lacks them: as long as a server would.
-pub(crate) const RETENTION: Duration = Duration::from_secs(24 * 3600);
-/// Beyond this the oldest go sooner, and coverage says so.
-const MAX_BYTES: usize = 16 << 20;
-/// The same for a host that shares its process with thousands.
-pub(super) const FEW_BYTES: usize = 1 << 20;
-/// Older deltas go up only as resends, which are paced by what each replica can take.
-const MERGEABLE: Duration = Duration::from_secs(300);
+/// For how many seconds a host keeps a delta that has no receipt.
+pub const HOST_RETENTION: u64 = 24 * 3600;
+/// The deltas of any more starts are dropped.
+pub const MAX_STARTS: usize = 512;
+/// Deltas are a second apart, and relays hold a resent one for about two seconds longer than a new one.
+const OVERTAKEN_BY: u64 = 3;
+/// The first few tries each wait twice as long as the last.
+const MAX_DOUBLINGS: u32 = 2;
+/// After so many tries, a delta goes alone, where no other can spoil it.
+const MERGED_TRIES: u32 = 4;
+/// So many old deltas go at each poll, or are resent for each new one. A backlog so clears over ten times as
+/// fast as it grew.
+const BURST: usize = 16;
 /// No floor is ordered for an older window.
 const JUDGED_WITHIN: Duration = Duration::from_secs(5);
-/// A replica that is silent for longer is sent nothing of its own.
-const LISTENING: Duration = Duration::from_secs(1);
-/// A little over the time between a replica's checkpoints.
-const ASK_AFTER: Duration = Duration::from_secs(6);
-/// By this age an idle host has asked twice for a delta's receipt.
-const WRITTEN_WITHIN: Duration = Duration::from_secs(15);
+
+/// How a delta travels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Way {
+    /// For the first time.
+    New,
+    /// See [`Up::Again`].
+    Again,
+    /// See [`Up::Alone`].
+    Alone,
+}
+
+impl Way {
+    /// The message that takes `bundle` this way.
+    pub fn carry(self, bundle: Bundle) -> Up {
+        match self {
+            Self::New => Up::Bundle(bundle),
+            Self::Again => Up::Again(bundle),
+            Self::Alone => Up::Alone(bundle),
+        }
+    }
+}
 
 #[derive(Debug)]
-pub(super) struct Delta {
+struct Delta {
     sequence: u64,
     /// Its bundle, which takes about half the room when it is encoded.
     encoded: Box<[u8]>,
     made: Mono,
-    sent: Option<Mono>,
+    /// The fleet second of its making.
+    date: u64,
+    /// It is lost if a receipt that names this sequence of the present start, or a later one, lacks it.
+    /// `None` until it has been sent.
+    lost_at: Option<u64>,
+    tries: u32,
     /// Whether it could be part of a service-wide breach, and so may not be put off.
     is_over_target: bool,
     /// The host's own clock, if that dated it because fleet time was not known yet.
@@ -52,13 +71,14 @@ pub(super) struct Delta {
 }
 
 impl Delta {
-    fn of(bundle: &Bundle, made: Mono, sent: Option<Mono>) -> Self {
-        let encoded = tailbound_codec::encode(bundle).into();
+    fn of(bundle: &Bundle, made: Mono, lost_at: Option<u64>) -> Self {
         Self {
             sequence: bundle.contributors[0].sequence,
-            encoded,
+            encoded: tailbound_codec::encode(bundle).into(),
             made,
-            sent,
+            date: bundle.contributors[0].made,
+            lost_at,
+            tries: 0,
             is_over_target: bundle.cells.values().any(Cell::is_over_target),
             guessed: None,
         }
@@ -72,242 +92,239 @@ impl Delta {
         tailbound_codec::decode(&self.encoded).expect("a bundle decodes as it was encoded")
     }
 
-    fn is_overdue(&self, now: Mono, is_relay_large: bool) -> bool {
-        // Each of two levels of relays may hold one that was put off, and large ones are slower with any.
-        let was_put_off = self.sent.is_some_and(|sent| sent.since(self.made) > BACKLOG_HELD);
-        let held = if was_put_off || is_relay_large { 2 * BACKLOG_HELD } else { Duration::ZERO };
-        now >= self.sent.unwrap_or(self.made + MERGEABLE) + RESEND_AFTER + held
+    /// Dates it later by so many seconds, if it was made without fleet time.
+    fn move_if_undated(&mut self, by: i64) {
+        let mut bundle = self.bundle();
+        if bundle.dated == 0 {
+            bundle.redate(|second| second.saturating_add_signed(by));
+            bundle.dated = bundle.contributors[0].made;
+            *self = Self::of(&bundle, self.made, self.lost_at);
+        }
     }
 }
 
-#[derive(Debug, Default)]
-pub(super) struct Outbox {
+/// The deltas of an earlier start of the agent. They keep their names, so that none counts twice.
+#[derive(Debug)]
+struct Earlier {
     deltas: VecDeque<Delta>,
+    /// Whether the latest receipt said anything of this start.
+    is_answered: bool,
+    /// The last second that the host's own clock dated a delta by, until fleet time has corrected those.
+    guessed: Option<u64>,
+}
+
+/// One start of a host's agent, with what earlier starts have left to it. Give it a delta for every second.
+#[derive(Debug)]
+pub struct Outbox {
+    incarnation: Incarnation,
+    deltas: VecDeque<Delta>,
+    earlier: BTreeMap<Incarnation, Earlier>,
     /// The newest delta until the next poll, so that a sound host decodes nothing.
     newest: Option<Bundle>,
+    /// Of this start's deltas. Beyond the limit the oldest go, and coverage says so.
     bytes: usize,
-    /// A lower limit in place of [`MAX_BYTES`].
-    pub max_bytes: Option<usize>,
-    /// See [`crate::Load::is_large`].
-    pub is_relay_large: bool,
-    last_sequence: u64,
-    pub lived: Lived,
-    /// Whether any delta still has a guessed date.
+    pub(super) max_bytes: usize,
+    last: u64,
+    /// The newest of this start's deltas that a receipt has named.
+    heard: u64,
+    credit: usize,
+    has_unsent: bool,
     has_guessed: bool,
-    /// The delta after the last that listed tasks.
-    first_idle: u64,
-    /// By the second in which they ended, until the next delta takes them.
-    pub attempts: BTreeMap<u64, Attempts>,
-    /// The sequence up to which at least one replica has the deltas.
-    delivered: u64,
-    /// And up to which all have had them.
-    counted: u64,
-    /// Deltas that were let go of before any replica had them.
-    pub dropped: u64,
+    /// The last delta that had anything in it.
+    last_busy: u64,
+    /// Deltas that were let go of without a receipt.
+    pub(super) dropped: u64,
 }
 
 impl Outbox {
-    /// One that only resends `bundles`.
-    pub fn of(bundles: Vec<Bundle>) -> Self {
-        let deltas =
-            VecDeque::from_iter(bundles.iter().map(|it| Delta::of(it, Mono(0), Some(Mono(0)))));
-        Self { bytes: deltas.iter().map(Delta::bytes).sum(), deltas, ..Self::default() }
-    }
-
-    /// See [`super::HostFeed::spill`]. Every server has the deltas up to `counted`.
-    pub fn spill(&self, late_before: Mono, counted: u64, saved: u64) -> Option<Spill> {
-        let after = |sequence| {
-            self.deltas.range(self.deltas.partition_point(|it| it.sequence <= sequence)..)
-        };
-        let afresh = self.deltas.front().is_none_or(|first| first.sequence > saved);
-        if after(counted).next().is_none_or(|lacked| lacked.made > late_before) {
-            return (afresh && saved > 0).then(|| Spill { afresh, deltas: Vec::new(), through: 0 });
+    /// One that keeps up to `max_bytes` of its own.
+    pub fn new(incarnation: Incarnation, max_bytes: usize) -> Self {
+        Self {
+            incarnation,
+            deltas: VecDeque::new(),
+            earlier: BTreeMap::new(),
+            newest: None,
+            bytes: 0,
+            max_bytes,
+            last: 0,
+            heard: 0,
+            credit: 0,
+            has_unsent: false,
+            has_guessed: false,
+            last_busy: 0,
+            dropped: 0,
         }
-        let deltas = Vec::from_iter(after(saved).map(|delta| Unsent(delta.encoded.clone())));
-        (!deltas.is_empty()).then_some(Spill { afresh, deltas, through: self.last_sequence })
     }
 
-    /// Whether some replica has gone past its checkpoints without writing a delta, as on a full disk.
-    pub fn is_long_unwritten(&self, now: Mono) -> bool {
-        self.deltas.front().is_some_and(|oldest| now.since(oldest.made) > WRITTEN_WITHIN)
+    /// The start and the sequence of each delta that it holds, and its copy for the next start.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = (Incarnation, u64, &[u8])> {
+        let earlier = self.earlier.iter().map(|(start, it)| (*start, &it.deltas));
+        let all = earlier.chain([(self.incarnation, &self.deltas)]);
+        all.flat_map(|(start, deltas)| {
+            deltas.iter().map(move |it| (start, it.sequence, &*it.encoded))
+        })
     }
 
-    /// Whether every delta has reached at least one replica.
-    pub fn is_delivered(&self) -> bool {
-        self.delivered >= self.last_sequence
-    }
-
-    pub fn len(&self) -> usize {
+    pub(super) fn len(&self) -> usize {
         self.deltas.len()
     }
 
-    pub fn push(
-        &mut self,
-        (now, clock): (Mono, &FleetClock),
-        (host, incarnation): (&HostName, Incarnation),
-        closed: Option<u64>,
-        windows: Vec<JobWindow>,
-        resending: Vec<(Incarnation, Range<u64>)>,
-    ) {
-        if let Some(second) = closed.filter(|_| clock.learned().is_some()) {
-            self.lived.close(second);
+    pub(super) fn is_delivered(&self) -> bool {
+        self.deltas.front().is_none_or(|oldest| oldest.sequence > self.last_busy)
+    }
+
+    pub(super) fn holds(&self, start: Incarnation) -> bool {
+        self.earlier.contains_key(&start)
+    }
+
+    /// See [`super::HostFeed::spill`].
+    pub(super) fn spill(&self, late_before: Mono, saved: u64) -> Option<Spill> {
+        let afresh = self.deltas.front().is_none_or(|first| first.sequence > saved);
+        if self.deltas.front().is_none_or(|oldest| oldest.made > late_before) {
+            return (afresh && saved > 0).then(|| Spill { afresh, deltas: Vec::new(), through: 0 });
         }
-        // Until a replica knows that the host's last tasks are gone, it expects them in every second.
-        // They may be those of an earlier start.
-        let expected = closed.is_some() && self.counted < self.first_idle.max(1);
-        if windows.is_empty() && self.attempts.is_empty() && !expected {
-            return;
-        }
-        let (mut bundle, mut roster, mut vouches) = (Bundle::default(), Vec::new(), Vec::new());
-        for JobWindow { job, second, series, tasks, measured, spans_measured } in windows {
-            if closed == Some(second) {
-                roster.extend(iter::repeat_n(job, tasks as usize));
+        let unsaved = self.deltas.range(self.deltas.partition_point(|it| it.sequence <= saved)..);
+        let deltas = Vec::from_iter(unsaved.map(|delta| Unsent(delta.encoded.clone())));
+        (!deltas.is_empty()).then_some(Spill { afresh, deltas, through: self.last })
+    }
+
+    /// Takes an earlier start's deltas, up to the first that is damaged or out of turn. Give the latest start first.
+    pub fn inherit<'a>(&mut self, start: Incarnation, encoded: impl Iterator<Item = &'a [u8]>) {
+        let (mut deltas, mut guessed) = (VecDeque::<Delta>::new(), None);
+        for bundle in encoded.map_while(|it| tailbound_codec::decode::<Bundle>(it).ok()) {
+            let [one] = &bundle.contributors[..] else { break };
+            if one.incarnation != start
+                || deltas.back().is_some_and(|last| last.sequence >= one.sequence)
+            {
+                break;
             }
-            let tasks = u64::from(tasks);
-            let shares = [measured, spans_measured].map(|share| (share * 1000.0).round() as u64);
-            let shares = if self.lived.is_repeated(second) { [0, 0] } else { shares };
-            if tasks == 0 && shares != [0, 0] {
-                let [measured, spans_measured] = shares;
-                vouches.push(Vouch { second, job, measured, spans_measured });
-            }
-            if tasks > 0 || !series.is_empty() {
-                let [measured, spans_measured] = shares.map(|share| share.min(tasks * 1000));
-                let mut cell = Cell { series, tasks, measured, spans_measured, ..Cell::default() };
-                if callee_of(job).is_some() && cell.is_bad() {
-                    cell.worst_caller = cell.series.requests().tallies().into();
-                }
-                bundle.add((second, job), cell);
-            }
+            guessed = if bundle.dated == 0 { Some(one.made) } else { guessed };
+            deltas.push_back(Delta::of(&bundle, Mono(0), Some(self.last + OVERTAKEN_BY)));
         }
-        for (second, attempts) in mem::take(&mut self.attempts) {
-            bundle.add((second, ALL_BATCH), Cell { attempts, ..Cell::default() });
-        }
-        self.last_sequence += 1;
-        if !roster.is_empty() {
-            self.first_idle = self.last_sequence + 1;
-        }
-        // Throttling a caller's host does nothing for the job that it calls.
-        let bad =
-            bundle.cells.iter().filter(|(key, cell)| callee_of(key.1).is_none() && cell.is_bad());
-        let name = Contributor {
-            host: host.clone(),
-            incarnation,
-            sequence: self.last_sequence,
-            kept_from: 0,
-            made: clock.time().second(now),
-            closes: closed.map(|second| (second, roster)),
-            bad: bad.map(|(key, _)| *key).collect(),
-            vouches,
-        };
-        bundle.contributors.push(name);
-        bundle.resending = resending;
-        bundle.dated = clock.learned().map_or(0, |time| time.second(now));
-        // Such seconds were numbered just before fleet time stepped back.
-        let present = clock.time().second(now);
-        bundle.redate(|second| if second > present + MAX_AHEAD_SECONDS { present } else { second });
-        let guessed = clock.learned().is_none().then(|| clock.time());
-        self.has_guessed |= guessed.is_some();
-        let delta = Delta { guessed, ..Delta::of(&bundle, now, None) };
-        (self.bytes, self.newest) = (self.bytes + delta.bytes(), Some(bundle));
-        self.deltas.push_back(delta);
-        while self.bytes > self.max_bytes.unwrap_or(MAX_BYTES)
-            || self.deltas.front().is_some_and(|oldest| now.since(oldest.made) > RETENTION)
-        {
-            self.pop();
+        if !deltas.is_empty() && self.earlier.len() + 1 < MAX_STARTS {
+            self.earlier.insert(start, Earlier { deltas, is_answered: false, guessed });
         }
     }
 
-    /// Corrects the deltas that were made before fleet `time` was known. Call it before they are sent.
-    pub fn correct_guesses(&mut self, time: FleetTime) {
+    /// Names and keeps a bundle of one delta, and returns its sequence. It was dated by the `guessed` clock, if any.
+    pub fn push(&mut self, now: Mono, mut bundle: Bundle, guessed: Option<FleetTime>) -> u64 {
+        self.last += 1;
+        for one in &mut bundle.contributors {
+            (one.incarnation, one.sequence) = (self.incarnation, self.last);
+        }
+        if !bundle.cells.is_empty() || !bundle.contributors[0].vouches.is_empty() {
+            self.last_busy = self.last;
+        }
+        self.bytes +=
+            self.deltas.push_back_mut(Delta { guessed, ..Delta::of(&bundle, now, None) }).bytes();
+        (self.newest, self.has_unsent) = (Some(bundle), true);
+        self.has_guessed |= guessed.is_some();
+        while let Some(oldest) = self.deltas.pop_front_if(|oldest| {
+            self.bytes > self.max_bytes || now.since(oldest.made).as_secs() > HOST_RETENTION
+        }) {
+            (self.bytes, self.dropped) = (self.bytes - oldest.bytes(), self.dropped + 1);
+        }
+        self.last
+    }
+
+    /// Corrects the dates that were guessed before fleet `time` was known, and drops what earlier starts have
+    /// left for too long. Call it before each poll.
+    pub(super) fn handle_time(&mut self, now: Mono, time: FleetTime, own: FleetTime) {
         if mem::take(&mut self.has_guessed) {
             self.newest = None;
-            self.move_undated(|delta| delta.guessed.map_or(0, |it| time.seconds_ahead_of(it)));
-        }
-    }
-
-    /// Dates each delta that was made without fleet time, later by the seconds that `by` gives.
-    pub fn move_undated(&mut self, by: impl Fn(&Delta) -> i64) {
-        for delta in &mut self.deltas {
-            let (mut bundle, by) = (delta.bundle(), by(delta));
-            if bundle.dated == 0 {
-                bundle.redate(|second| second.saturating_add_signed(by));
-                bundle.dated = bundle.contributors[0].made;
-                self.bytes -= delta.bytes();
-                *delta = Delta::of(&bundle, delta.made, delta.sent);
-                self.bytes += delta.bytes();
+            for delta in &mut self.deltas {
+                delta.move_if_undated(delta.guessed.map_or(0, |it| time.seconds_ahead_of(it)));
             }
+            self.bytes = self.deltas.iter().map(Delta::bytes).sum();
         }
+        let second = time.second(now);
+        self.earlier.retain(|_, Earlier { deltas, guessed, .. }| {
+            if let Some(guessed) = guessed.take() {
+                // The host's clock may have been set since, but no delta was made in the future.
+                let by = time.seconds_ahead_of(own).min(second as i64 - guessed as i64);
+                deltas.iter_mut().for_each(|delta| delta.move_if_undated(by));
+            }
+            deltas.back().is_some_and(|last| second.saturating_sub(last.date) <= HOST_RETENTION)
+        });
     }
 
-    fn pop(&mut self) {
-        let Some(delta) = self.deltas.pop_front() else { return };
-        self.bytes -= delta.bytes();
-        self.dropped += u64::from(delta.sequence > self.delivered);
+    /// Lets go of what is `done`. The two are as in [`crate::Receipt`].
+    pub fn handle_receipt(&mut self, heard: (Incarnation, u64), done: &[(Incarnation, Ranges)]) {
+        let of = |start| done.iter().find(|(it, _)| *it == start).map(|(_, done)| done);
+        if let Some(done) = of(self.incarnation) {
+            self.deltas.retain(|delta| {
+                let is_done = done.contains(delta.sequence);
+                self.bytes -= if is_done { delta.bytes() } else { 0 };
+                !is_done
+            });
+        }
+        let is_news = heard.0 == self.incarnation && heard.1 > self.heard;
+        if is_news {
+            (self.heard, self.credit) = (heard.1, BURST);
+        }
+        self.earlier.retain(|start, earlier| {
+            let done = of(*start);
+            earlier.deltas.retain(|delta| done.is_none_or(|done| !done.contains(delta.sequence)));
+            earlier.is_answered = if is_news { done.is_some() } else { earlier.is_answered };
+            !earlier.deltas.is_empty()
+        });
     }
 
-    /// Sends each delta once for merging, and again, alone, to each replica that lacks it.
+    /// The delta after `sequence`, if it was sent long enough ago to be lost.
+    pub(super) fn lost_after(&self, sequence: u64) -> Option<Bundle> {
+        let next = self.deltas.get(self.deltas.partition_point(|it| it.sequence <= sequence))?;
+        let mut bundle = next.lost_at.filter(|at| *at <= self.last).map(|_| next.bundle())?;
+        bundle.contributors[0].kept_from = self.deltas.front()?.sequence;
+        Some(bundle)
+    }
+
+    /// What is due: new deltas, the newest first, and then those that are lost, the oldest first.
     ///
     /// A delta that is over a target goes whatever the `allowance`. Leaving out only those within
     /// their targets can never make a service look better than it is.
-    pub fn poll(
-        &mut self,
-        now: Mono,
-        replicas: &mut Replicas,
-        allowance: &mut Allowance,
-        out: &mut Vec<Up>,
-    ) {
-        self.delivered = self.delivered.max(replicas.counted_by_any());
-        self.counted = self.counted.max(replicas.counted_by_all());
-        let stored = replicas.stored_by_all();
-        while self.deltas.front().is_some_and(|delta| delta.sequence <= stored) {
-            self.pop();
-        }
-        let Some(kept_from) = self.deltas.front().map(|delta| delta.sequence) else { return };
-        let stamp = |mut bundle: Bundle| {
-            bundle.contributors.iter_mut().for_each(|name| name.kept_from = kept_from);
-            bundle
-        };
-
-        // Newest first: after an outage the present matters most.
-        let recent = self.deltas.iter_mut().rev().take_while(|it| now.since(it.made) < MERGEABLE);
-        let enough = out.len() + FULL_BURST;
-        for delta in recent.filter(|delta| delta.sent.is_none()) {
-            let newest = self.newest.take();
-            let is_pressing = delta.is_over_target && now.since(delta.made) < JUDGED_WITHIN;
-            let is_free = is_pressing || newest.is_some() && allowance.covers_newest();
-            if out.len() < enough && (is_free || allowance.has_credit()) {
-                allowance.spend(usize::from(!is_free));
-                delta.sent = Some(now);
-                out.push(Up::Bundle(stamp(newest.unwrap_or_else(|| delta.bundle()))));
+    pub fn poll(&mut self, now: Mono, allowance: &mut Allowance) -> Vec<(Way, Bundle)> {
+        let (mut due, mut newest) = (Vec::new(), self.newest.take());
+        if mem::take(&mut self.has_unsent) {
+            for delta in self.deltas.iter_mut().rev().filter(|delta| delta.lost_at.is_none()) {
+                let (newest, is_recent) = (newest.take(), now.since(delta.made) < JUDGED_WITHIN);
+                let is_free = delta.is_over_target && is_recent
+                    || newest.is_some() && allowance.covers_newest();
+                if due.len() < BURST && (is_free || allowance.has_credit()) {
+                    allowance.spend(usize::from(!is_free));
+                    delta.lost_at = Some(self.last + OVERTAKEN_BY);
+                    due.push((Way::New, newest.unwrap_or_else(|| delta.bundle())));
+                    continue;
+                }
+                self.has_unsent = true;
+                if !is_recent {
+                    break;
+                }
             }
         }
-        for (&id, replica) in &mut replicas.each {
-            if !allowance.has_credit()
-                || now < replica.spared_until
-                || now.since(replica.heard) > LISTENING
-            {
-                continue;
-            }
-            let counted = self.deltas.partition_point(|delta| delta.sequence <= replica.through);
-            let overdue = self
-                .deltas
-                .range(counted..)
-                .take(FULL_BURST)
-                .take_while(|it| it.is_overdue(now, self.is_relay_large));
-            let first = kept_from.max(replica.through.saturating_add(1));
-            let sequences = first..first + overdue.clone().count() as u64;
-            let count = replica.resends.poll(now, replica.through, sequences);
-            allowance.spend(count);
-            out.extend(overdue.take(count).map(|delta| Up::Resent(id, stamp(delta.bundle()))));
-            // A receipt comes only in answer to a delta, so a host that has no new ones repeats its last.
-            if let Some(last) = self.deltas.back()
-                && replica.stored < last.sequence
-                && last.sequence <= replica.through
-                && now.since(last.made.max(replica.asked)) >= ASK_AFTER
-            {
-                replica.asked = now;
-                out.push(Up::Resent(id, stamp(last.bundle())));
+        if self.credit > 0 && allowance.has_credit() {
+            let earlier = self.earlier.values_mut().filter(|it| it.is_answered);
+            let all = earlier.flat_map(|it| &mut it.deltas).chain(&mut self.deltas);
+            let lost = all.filter(|delta| delta.lost_at.is_some_and(|at| at <= self.heard));
+            for delta in lost.take(mem::take(&mut self.credit)) {
+                delta.tries = (delta.tries + 1).min(MERGED_TRIES + 1);
+                delta.lost_at =
+                    Some(self.last + 1 + (OVERTAKEN_BY << (delta.tries - 1).min(MAX_DOUBLINGS)));
+                due.push((
+                    if delta.tries > MERGED_TRIES { Way::Alone } else { Way::Again },
+                    delta.bundle(),
+                ));
+                allowance.spend(1);
+                if !allowance.has_credit() {
+                    break;
+                }
             }
         }
+        for one in due.iter_mut().flat_map(|(_, bundle)| &mut bundle.contributors) {
+            let kept = self.earlier.get(&one.incarnation).map_or(&self.deltas, |it| &it.deltas);
+            one.kept_from = kept.front().map_or(one.sequence, |oldest| oldest.sequence);
+            let is_own = one.incarnation == self.incarnation;
+            one.holds = Some(self.earlier.keys().copied().filter(|_| is_own).collect());
+        }
+        due
     }
 }

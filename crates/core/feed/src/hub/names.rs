@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, JobKey, Promise};
 
-use super::slice::Tier;
+use super::Tier;
 use crate::callee_of;
 
 /// Beyond this, names go once their windows are past being kept. A quiet cluster keeps those longer.

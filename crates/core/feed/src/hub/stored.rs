@@ -80,20 +80,6 @@ impl Verdicts {
         self.spells.iter().map(|spell| spell.bad_seconds).fold(0, u64::saturating_add)
     }
 
-    /// Takes in others of the same stretch. Two spells that overlap may be one, so only the worse stays.
-    pub(super) fn join(&mut self, other: &Self) {
-        for spell in &other.spells {
-            let is_apart = |own: &Spell| own.end <= spell.start || spell.end <= own.start;
-            if self.spells.iter().all(|own| is_apart(own) || own.missed < spell.missed) {
-                self.spells.retain(is_apart);
-                self.spells.push(*spell);
-            }
-        }
-        self.spells.sort_unstable_by_key(|spell| spell.start);
-        self.worst = other.worst.into_iter().chain(self.worst).max_by_key(|worst| worst.p99);
-        self.busy_seconds = self.busy_seconds.max(other.busy_seconds).max(self.bad_seconds());
-    }
-
     /// Adds those of a later stretch.
     pub(super) fn extend(&mut self, later: &Self) {
         self.busy_seconds = self.busy_seconds.saturating_add(later.busy_seconds);
@@ -115,11 +101,11 @@ impl Verdicts {
     }
 }
 
-/// One job's part of a [`super::Slice`].
+/// One job's second, minute or hour.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stored {
     pub(super) cell: Cell,
-    /// The tasks that silent hosts were taken to run.
+    /// The tasks that silent hosts were taken to run. This and the next two are only in imported cells.
     pub(super) presumed: u64,
     /// Those of them whose hosts have since said what they really ran. Any more are tasks that a gap
     /// expects, and that their hosts have said had ended.
@@ -162,6 +148,26 @@ impl Stored {
         self.cell.tasks.saturating_add(self.presumed.saturating_sub(self.excused))
     }
 
+    /// What hosts have reported.
+    pub fn cell(&self) -> &Cell {
+        &self.cell
+    }
+
+    /// Raises [`Stored::expected`] to what `tasks` gives, which is told how many hosts have said had ended.
+    pub fn expect(&mut self, tasks: impl FnOnce(u64) -> u64) {
+        let tasks = tasks(self.excused.saturating_sub(self.presumed));
+        if tasks > self.expected() {
+            (self.presumed, self.excused) = (tasks - self.cell.tasks, 0);
+        }
+    }
+
+    /// Grows with everything that is counted, and adds up over a stretch.
+    pub fn weight(&self) -> u64 {
+        let Cell { series, tasks, measured, spans_measured, attempts, .. } = &self.cell;
+        let counts = [series.requests().count(), series.spans().count(), attempts.count()];
+        counts.into_iter().chain([*tasks, *measured, *spans_measured]).fold(0, u64::saturating_add)
+    }
+
     /// The batch attempts that ended in it.
     pub fn attempts(&self) -> Attempts {
         self.cell.attempts
@@ -172,38 +178,13 @@ impl Stored {
         self.unreachable > 0 && self.weight() == 0 && self.presumed == 0 && self.excused == 0
     }
 
-    /// The task-seconds that a gap expects wrongly.
-    pub(super) fn ended(&self) -> u64 {
-        self.excused.saturating_sub(self.presumed)
-    }
-
     /// The task-seconds for which their hosts vouch.
-    pub(super) fn measured(&self, which: Which) -> f64 {
+    pub fn measured(&self, which: Which) -> f64 {
         let thousandths = match which {
             Which::Requests => self.cell.measured,
             Which::Spans => self.cell.spans_measured,
         };
         thousandths.saturating_sub(self.doubted.saturating_mul(1000)) as f64 / 1000.0
-    }
-
-    /// Grows with everything that is counted, and adds up over a stretch. No replica counts anything
-    /// twice, so of two replicas' cells the heavier is the truer.
-    pub(super) fn weight(&self) -> u64 {
-        let Cell { series, tasks, measured, spans_measured, attempts, .. } = &self.cell;
-        let counts = [series.requests().count(), series.spans().count(), attempts.count()];
-        counts.into_iter().chain([*tasks, *measured, *spans_measured]).fold(0, u64::saturating_add)
-    }
-
-    /// Orders two replicas' cells that each lack something. Counts come first, since a vouch weighs as
-    /// much as a thousand requests.
-    pub(super) fn fullness(&self) -> [u64; 4] {
-        let Cell { series, attempts, .. } = &self.cell;
-        [series.requests().count(), attempts.count(), series.spans().count(), self.weight()]
-    }
-
-    /// Whether it holds a bad second, if it is a second or a rollup.
-    pub(super) fn is_bad(&self) -> bool {
-        self.cell.is_bad() || !self.verdicts.spells.is_empty()
     }
 
     /// Adds a late arrival. Its verdicts, if it has any, stand only where there were none.

@@ -1,4 +1,4 @@
-//! Merges the old deltas that hosts send after an overload.
+//! Merges the old deltas that hosts send after an overload, and apart from those, the ones that they resend.
 //!
 //! They trickle in, and for many seconds at once. Sent on at each [`super::MERGE_INTERVAL`], hardly any
 //! would merge, and catching up would cost the servers many times what keeping up does.
@@ -8,10 +8,10 @@ use std::{collections::BTreeMap, time::Duration};
 use tailbound_model::Mono;
 
 use super::Merger;
-use crate::Bundle;
+use crate::{Bundle, Way};
 
 /// How long a relay gathers each old second.
-pub(crate) const BACKLOG_HELD: Duration = Duration::from_secs(1);
+const BACKLOG_HELD: Duration = Duration::from_secs(1);
 /// About 300 MB. Beyond it, nothing is held.
 const MAX_CELLS: usize = 150_000;
 
@@ -20,8 +20,8 @@ const MAX_CELLS: usize = 150_000;
 pub struct Backlog {
     /// Deltas that were made before this fleet second are held.
     old_before: u64,
-    /// By the second in which their deltas were made, each with when it is due.
-    seconds: BTreeMap<u64, (Mono, Merger)>,
+    /// By their way and the second in which their deltas were made, each with when it is due.
+    seconds: BTreeMap<(Way, u64), (Mono, Merger)>,
 }
 
 impl Backlog {
@@ -31,17 +31,27 @@ impl Backlog {
         if made >= self.old_before || bundle.contributors.iter().any(|one| !one.bad.is_empty()) {
             return Some(bundle);
         }
-        let gathering = self.seconds.entry(made);
+        self.hold(now, (Way::New, made), bundle)
+    }
+
+    /// Holds a resent bundle, and yields what it has gathered early if that has grown large.
+    pub fn push_again(&mut self, now: Mono, bundle: Bundle) -> Option<Bundle> {
+        let made = bundle.contributors.iter().map(|one| one.made).max().unwrap_or(0);
+        self.hold(now, (Way::Again, made), bundle)
+    }
+
+    fn hold(&mut self, now: Mono, key: (Way, u64), bundle: Bundle) -> Option<Bundle> {
+        let gathering = self.seconds.entry(key);
         gathering.or_insert_with(|| (now + BACKLOG_HELD, Merger::default())).1.push(bundle)
     }
 
     /// Yields what is due. `present` is the fleet second, if hosts are catching up: see
     /// [`super::Router::catching_up`]. Call it every [`super::MERGE_INTERVAL`].
-    pub fn poll(&mut self, now: Mono, present: Option<u64>) -> Vec<Merger> {
+    pub fn poll(&mut self, now: Mono, present: Option<u64>) -> Vec<(Way, Merger)> {
         self.old_before = present.map_or(0, |second| second.saturating_sub(1));
         let cells: usize = self.seconds.values().map(|(_, merger)| merger.cells()).sum();
         let due = self.seconds.extract_if(.., |_, (due, _)| now >= *due || cells > MAX_CELLS);
-        due.map(|(_, (_, merger))| merger).collect()
+        due.map(|((way, _), (_, merger))| (way, merger)).collect()
     }
 }
 
@@ -59,6 +69,7 @@ fn old_seconds_are_held_only_while_hosts_catch_up_and_never_if_they_are_bad() {
             closes: None,
             bad: bad.into(),
             vouches: Vec::new(),
+            holds: None,
         };
         Bundle { contributors: vec![name], ..Bundle::default() }
     };
@@ -72,7 +83,7 @@ fn old_seconds_are_held_only_while_hosts_catch_up_and_never_if_they_are_bad() {
     }
     let sizes = [900, 1000, 1400].map(|millis| {
         let due = backlog.poll(at(millis), None).into_iter();
-        Vec::from_iter(due.map(|mut it| it.take().unwrap().contributors.len()))
+        Vec::from_iter(due.map(|(_, mut it)| it.take().unwrap().contributors.len()))
     });
     assert_eq!(sizes, [vec![], vec![2], vec![1]]);
 }

@@ -1,7 +1,7 @@
 //! Keeps the queues above a relay short, by limiting the sketches that its hosts send.
 //!
 //! Hosts keep their sketches in any case, and one that waits there can still be merged later. One that
-//! waits in a queue delays digests, and once it is dropped must be sent to each server unmerged.
+//! waits in a queue delays digests, and once it is dropped must be sent again.
 
 use std::{mem, time::Duration};
 
@@ -88,7 +88,7 @@ impl Limiter {
         }
     }
 
-    /// A server that a backlog leaves behind would need all of it resent, or a copy of the whole history.
+    /// A server that a backlog leaves behind would hear digests late too.
     pub fn slow_backlog(&mut self) {
         self.limit = self.limit.map(|limit| limit.min(TRICKLE));
     }

@@ -7,7 +7,6 @@ mod merger;
 mod pace;
 mod router;
 
-pub(crate) use backlog::BACKLOG_HELD;
 pub use backlog::Backlog;
 pub use congestion::{LIMIT_INTERVAL, Lag, PROBE_INTERVAL};
 pub use envelope::{Envelope, Topic};

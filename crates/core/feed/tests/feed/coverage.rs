@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use tailbound_feed::{History, JobWindow, Window, WindowQuery};
+use tailbound_feed::JobWindow;
 
 use crate::{
     fleet::{EPOCH, Fleet, JOB, requests},
-    windows::{PER_HOST, seconds, steady},
+    windows::{PER_HOST, idle, seconds, steady},
 };
 
 /// Runs a fleet of two, and checks every window from `from` on after each second.
 fn watch(fleet: &mut Fleet, length: u64, from: u64) {
     for _ in 0..length {
         steady(fleet, 1);
-        for window in seconds(fleet, 0, fleet.second()).iter().filter(|it| it.start >= from) {
+        for window in seconds(fleet, fleet.second()).iter().filter(|it| it.start >= from) {
             let counted = window.sketch.count() as f64 / (2 * PER_HOST) as f64;
             assert!(window.coverage <= counted, "at {}: {window:?}", fleet.second());
         }
@@ -21,7 +21,7 @@ fn watch(fleet: &mut Fleet, length: u64, from: u64) {
 }
 
 fn latest(fleet: &Fleet, count: usize) -> Vec<f64> {
-    let windows = seconds(fleet, 0, fleet.second() - 2);
+    let windows = seconds(fleet, fleet.history.manifest.settled_until());
     let mut coverage: Vec<_> = windows.iter().rev().take(count).map(|it| it.coverage).collect();
     coverage.dedup();
     coverage
@@ -32,14 +32,14 @@ fn a_host_is_missed_however_long_it_stays_away_after_all_replicas_restart() {
     for (sound, outage, away) in [(0, 23, 3), (20, 23, 3), (20, 0, 10), (20, 5, 45), (20, 5, 400)] {
         let mut fleet = Fleet::new(1, 2);
         steady(&mut fleet, sound);
-        fleet.in_ledger = 2;
+
         fleet.replicas.iter_mut().for_each(|replica| replica.reachable = false);
         fleet.hosts[1].reachable = false;
         steady(&mut fleet, outage);
         fleet.replicas = (0..3).map(|_| fleet.new_replica()).collect();
-        watch(&mut fleet, away, EPOCH);
+        watch(&mut fleet, away, EPOCH + 1);
         fleet.hosts[1].reachable = true;
-        watch(&mut fleet, 70, EPOCH);
+        watch(&mut fleet, 70, EPOCH + 1);
         assert_eq!(latest(&fleet, 60), [1.0], "{sound} {outage} {away}");
     }
 }
@@ -48,13 +48,12 @@ fn a_host_is_missed_however_long_it_stays_away_after_all_replicas_restart() {
 fn a_host_that_was_given_up_is_missed_until_it_is_forgotten() {
     let mut fleet = Fleet::new(1, 2);
     steady(&mut fleet, 10);
-    fleet.in_ledger = 2;
+
     fleet.hosts[1].reachable = false;
     watch(&mut fleet, 400, EPOCH);
     assert_eq!(latest(&fleet, 380), [0.5]);
 
-    fleet.in_ledger = 1;
-    fleet.replicas[0].history.forget(&fleet.hosts[1].hello.host);
+    fleet.lives[1].end = fleet.second();
     steady(&mut fleet, 10);
     assert_eq!(latest(&fleet, 5), [1.0]);
 }
@@ -62,10 +61,10 @@ fn a_host_that_was_given_up_is_missed_until_it_is_forgotten() {
 #[test]
 fn a_task_whose_host_falls_silent_before_its_first_window_is_missed() {
     let mut fleet = Fleet::new(1, 2);
-    fleet.hosts[1].reachable = false;
+    (fleet.hosts[1].reachable, fleet.lives[1].start) = (false, u64::MAX);
     steady(&mut fleet, 40);
-    fleet.in_ledger = 2;
     let from = fleet.second() + 1;
+    fleet.lives[1].start = from;
     watch(&mut fleet, 20, from);
     assert_eq!(latest(&fleet, 15), [0.5]);
 }
@@ -88,22 +87,20 @@ fn a_late_vouch_counts_only_with_the_spans_that_went_before_it() {
         fleet.hosts[0].feed.push_sketches(fleet.now, Some(second), parts);
         for _ in 0..20 {
             fleet.run(50);
-            for window in seconds(&fleet, 0, u64::MAX) {
+            for window in seconds(&fleet, u64::MAX) {
                 assert!(window.coverage == 0.0 || window.sketch.count() == 30, "{window:?}");
             }
         }
     }
-    fleet.run(5000);
-    let coverage: Vec<_> = seconds(&fleet, 0, EPOCH + 18).iter().map(|it| it.coverage).collect();
+    idle(&mut fleet, 6);
+    let coverage: Vec<_> = seconds(&fleet, EPOCH + 18).iter().map(|it| it.coverage).collect();
     assert_eq!(coverage, [1.0; 18]);
 }
 
 #[test]
 fn an_account_ends_where_a_task_with_no_requests_has_vouched() {
     let mut fleet = Fleet::new(1, 1);
-    let promise = tailbound_model::Promise { targets: Vec::new(), rate: 1 };
-    let name = "web".parse().unwrap();
-    fleet.replicas[0].history.handle_services(EPOCH, [(JOB, &name, &promise)].into_iter());
+
     fleet.run(1250);
     let mut coverage = Vec::new();
     for round in 0..20 {
@@ -114,34 +111,13 @@ fn an_account_ends_where_a_task_with_no_requests_has_vouched() {
         fleet.hosts[0].feed.push_sketches(fleet.now, Some(second), parts);
         for _ in 0..20 {
             fleet.run(50);
-            let reading = fleet.replicas[0].history.read(fleet.second(), EPOCH..u64::MAX, None);
-            let account = reading.account(EPOCH..u64::MAX, None, &Default::default(), &());
+            let account =
+                fleet.history.manifest.account(EPOCH..u64::MAX, None, &fleet.history).unwrap();
             coverage.extend(account.services.iter().map(|it| it.2.coverage));
         }
     }
     coverage.dedup();
     assert_eq!(coverage, [1.0]);
-}
-
-#[test]
-fn a_silent_host_is_still_missed_after_a_copy_from_a_peer_that_never_heard_it() {
-    let mut fleet = Fleet::new(1, 2);
-    steady(&mut fleet, 10);
-    fleet.in_ledger = 2;
-    fleet.hosts[1].reachable = false;
-    watch(&mut fleet, 8, EPOCH);
-
-    fleet.replicas[1].history.forget(&fleet.hosts[1].hello.host);
-    let copy = fleet.replicas[1].history.snapshot();
-    fleet.replicas[0].history.finish_refill(Some(copy)).unwrap();
-    watch(&mut fleet, 10, EPOCH);
-    assert_eq!(latest(&fleet, 14), [0.5]);
-}
-
-/// What a query at `replica` gives at once, without waiting for the history's next poll.
-fn asked_now(fleet: &Fleet, replica: usize, query: &WindowQuery, now_second: u64) -> Vec<Window> {
-    let history = &fleet.replicas[replica].history;
-    history.read(now_second, query.from..query.to, Some(JOB)).windows(query, &())
 }
 
 #[test]
@@ -151,9 +127,9 @@ fn a_long_window_that_has_just_ended_or_is_still_open_counts_its_missing_seconds
     fleet.run(950);
     let now = fleet.second() + 1;
     for (to, share) in [(now, 0.8), (now + 1, 0.6), (now + 3, 0.2)] {
-        let windows = asked_now(&fleet, 0, &WindowQuery::requests(JOB, to - 5..to, 5), now);
+        let windows = fleet.latency(JOB, to - 5..to, 5);
         let counted = windows[0].sketch.count() as f64 / (10 * PER_HOST) as f64;
-        assert_eq!((windows[0].coverage, counted), (share, share));
+        assert!(counted == share && windows[0].coverage <= share, "{windows:?}");
     }
 }
 
@@ -161,7 +137,7 @@ fn a_long_window_that_has_just_ended_or_is_still_open_counts_its_missing_seconds
 fn coverage_returns_to_one_although_a_task_ended_while_its_host_was_cut_off() {
     let mut fleet = Fleet::new(1, 2);
     steady(&mut fleet, 10);
-    (fleet.in_ledger, fleet.hosts[1].reachable) = (2, false);
+    fleet.hosts[1].reachable = false;
     steady(&mut fleet, 10);
     for round in 0..60 {
         fleet.run(1000);
@@ -170,29 +146,30 @@ fn coverage_returns_to_one_although_a_task_ended_while_its_host_was_cut_off() {
         fleet.hosts[1].feed.push_sketches(fleet.now, Some(second), Vec::new());
         if round == 35 {
             assert_eq!(latest(&fleet, 40), [0.5]);
-            (fleet.in_ledger, fleet.hosts[1].reachable) = (1, true);
+            (fleet.lives[1].end, fleet.hosts[1].reachable) = (second, true);
         }
     }
     assert_eq!(latest(&fleet, 75), [1.0]);
-    assert_eq!(fleet.hosts[1].feed.backlog(), (0, 0));
+    assert_eq!(fleet.hosts[1].feed.backlog(), (1, 0), "only the newest");
 }
 
 #[test]
 fn coverage_returns_to_one_although_a_task_ended_while_the_server_was_cut_off() {
     let mut fleet = Fleet::new(1, 2);
     steady(&mut fleet, 10);
-    (fleet.in_ledger, fleet.replicas[0].reachable) = (2, false);
+    fleet.replicas.iter_mut().for_each(|it| it.reachable = false);
     for round in 0..80 {
         fleet.run(1000);
         fleet.close(0, requests(PER_HOST, 0));
         let second = fleet.second() - 1;
         fleet.hosts[1].feed.push_sketches(fleet.now, Some(second), Vec::new());
         if round == 28 {
-            (fleet.in_ledger, fleet.replicas[0].reachable) = (1, true);
+            fleet.lives[1].end = second;
+            fleet.replicas.iter_mut().for_each(|it| it.reachable = true);
         }
     }
     assert_eq!(latest(&fleet, 85), [1.0]);
-    assert_eq!(fleet.hosts[1].feed.backlog(), (0, 0));
+    assert_eq!(fleet.hosts[1].feed.backlog(), (1, 0), "only the newest");
 }
 
 #[test]
@@ -211,12 +188,10 @@ fn a_server_that_hears_a_new_agent_first_does_not_doubt_the_second_in_which_it_l
     steady(&mut fleet, 1);
     fleet.replicas[0].reachable = true;
     steady(&mut fleet, 30);
-    let history = &fleet.replicas[0].history;
-    assert_eq!(history.counts().refills, 0, "a copy would hide it");
-    let windows = history.latency(JOB, last - 4..last + 2, 1);
+    let windows = fleet.latency(JOB, last - 4..last + 2, 1);
     assert_eq!(
         Vec::from_iter(windows.iter().map(|it| it.coverage)),
-        [1.0, 1.0, 1.0, 1.0, 0.5, 1.0]
+        [1.0, 1.0, 1.0, 1.0, 2.0 / 3.0, 2.0 / 3.0]
     );
 }
 
@@ -237,46 +212,24 @@ fn a_task_that_ended_while_its_agent_was_down_is_missed_in_the_next_agents_first
                 fleet.hosts[1].feed.push_sketches(fleet.now, Some(second), Vec::new());
             }
         }
-        let windows = fleet.replicas[0].history.latency(JOB, first - 1..first + 2, 1);
+        let windows = fleet.latency(JOB, first - 1..first + 2, 1);
         let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
         assert_eq!(coverage, [0.5, 0.5, 1.0], "{away} s");
     }
 }
 
 #[test]
-fn a_server_that_rejoins_misses_the_tasks_that_started_while_it_was_away() {
-    let mut fleet = Fleet::new(1, 1);
-    steady(&mut fleet, 10);
-    fleet.replicas[2].reachable = false;
-    let (newcomer, started) = (fleet.new_host(1), fleet.second());
-    fleet.hosts.push(newcomer);
-    fleet.restart_relay(1);
-    steady(&mut fleet, 3);
-    (fleet.replicas[2].reachable, fleet.hosts[1].reachable) = (true, false);
-    steady(&mut fleet, 3);
-    let query = WindowQuery {
-        started: vec![EPOCH, started],
-        ..WindowQuery::requests(JOB, started..started + 3, 1)
-    };
-    let windows = asked_now(&fleet, 2, &query, fleet.second());
-    assert!(
-        windows.iter().map(|it| (it.sketch.count(), it.coverage)).eq([(PER_HOST, 0.5); 3]),
-        "{windows:?}"
-    );
-}
-
-#[test]
 fn a_task_that_ends_on_one_host_does_not_stand_in_for_that_of_a_silent_one() {
     let mut fleet = Fleet::new(1, 2);
     steady(&mut fleet, 10);
-    (fleet.in_ledger, fleet.hosts[1].reachable) = (2, false);
+    fleet.hosts[1].reachable = false;
     steady(&mut fleet, 10);
     let last = fleet.second() - 1;
     fleet.run(1000);
     fleet.hosts[0].feed.push_sketches(fleet.now, Some(last + 1), Vec::new());
     fleet.run(500);
-    let query = WindowQuery::requests(JOB, last..last + 1, 1);
-    let window = asked_now(&fleet, 0, &query, fleet.second()).remove(0);
+    fleet.run(3000);
+    let window = fleet.latency(JOB, last..last + 1, 1).remove(0);
     assert_eq!((window.sketch.count(), window.coverage), (PER_HOST, 0.5));
 }
 
@@ -291,7 +244,7 @@ fn a_host_that_comes_back_empty_is_no_longer_missed() {
         let second = fleet.second() - 1;
         fleet.hosts[1].feed.push_sketches(fleet.now, Some(second), Vec::new());
     }
-    let coverage: Vec<_> = seconds(&fleet, 0, EPOCH + 25).iter().map(|it| it.coverage).collect();
+    let coverage: Vec<_> = seconds(&fleet, EPOCH + 25).iter().map(|it| it.coverage).collect();
     assert_eq!(coverage[12..], [1.0; 13]);
 }
 
@@ -307,11 +260,7 @@ fn a_task_that_started_just_before_an_outage_is_missed_while_its_agent_is_away()
         };
         (0..10).for_each(|_| idle(&mut fleet));
         fleet.run(1000);
-        let kept = fleet.replicas.iter_mut().map(|replica| {
-            replica.reachable = false;
-            replica.history.snapshot()
-        });
-        let kept = Vec::from_iter(kept);
+        fleet.replicas.iter_mut().for_each(|replica| replica.reachable = false);
         steady(&mut fleet, 6);
         let (old, gone) = (&fleet.hosts[1], fleet.second());
         let (start, spill) = (old.hello.incarnation, old.feed.spill(fleet.now, Duration::ZERO, 0));
@@ -322,16 +271,10 @@ fn a_task_that_started_just_before_an_outage_is_missed_while_its_agent_is_away()
         fleet.hosts[1] = fleet.new_host(1);
         fleet.hosts[1].feed.inherit(start, spill.unwrap().deltas);
         steady(&mut fleet, outage - 14);
-        for (index, kept) in kept.into_iter().enumerate() {
-            fleet.replicas[index] = fleet.new_replica();
-            let id = fleet.replicas[index].id;
-            fleet.replicas[index].history = History::resume(id, fleet.second(), Some(kept));
-        }
+        fleet.replicas = (0..3).map(|_| fleet.new_replica()).collect();
         steady(&mut fleet, 120);
-        for replica in &fleet.replicas {
-            let windows = replica.history.latency(JOB, gone..gone + 20, 1);
-            let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
-            assert_eq!(coverage, [&[0.5; 8][..], &[1.0; 12]].concat(), "{outage} s");
-        }
+        let windows = fleet.latency(JOB, gone..gone + 20, 1);
+        let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
+        assert_eq!(coverage, [&[0.5; 8][..], &[2.0 / 3.0], &[1.0; 11]].concat(), "{outage} s");
     }
 }

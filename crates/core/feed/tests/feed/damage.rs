@@ -39,13 +39,8 @@ fn damaged_messages_stop_no_node_and_leave_windows_that_make_sense() {
             (0..4).for_each(|host| fleet.close(host, requests(100, second % 3)));
             fleet.run(1000);
         }
-        let answers = fleet.replicas.iter().map(|it| it.history.latency(JOB, EPOCH..u64::MAX, 2));
-        let mut fullest = Vec::new();
-        for windows in answers {
-            assert_sensible(&windows);
-            Window::keep_fullest(&mut fullest, windows);
-        }
-        assert_sensible(&fullest);
-        assert!(!fullest.is_empty(), "seed {seed}");
+        let windows = fleet.latency(JOB, EPOCH..u64::MAX, 2);
+        assert_sensible(&windows);
+        assert!(!windows.is_empty(), "seed {seed}");
     }
 }

@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailbound_feed::*;
+use tailbound_history::{Ideal, Inbox, Life, Sealer, Totals};
 use tailbound_model::*;
-use tailbound_sketch::{Recorder, Summary};
+use tailbound_sketch::{Recorder, Series, Summary};
 use tailbound_wire::{Digest, Hello};
 
 use crate::damage::damage;
@@ -56,7 +57,9 @@ impl Host {
 pub struct Replica {
     pub id: Incarnation,
     pub tracker: Tracker,
-    pub history: History,
+    inbox: Inbox,
+    /// While it keeps the history, with the number of the inbox's next bundle.
+    sealer: Option<(Sealer, u64)>,
     breaches: Breaches,
     pub reachable: bool,
     pub skew_seconds: i64,
@@ -65,10 +68,6 @@ pub struct Replica {
     pub swamped: Option<usize>,
     /// How many resent deltas have come.
     pub resent: usize,
-    /// When it will ask a peer for its history.
-    refill: Option<(Mono, usize)>,
-    /// When the last of that history will have come.
-    copy: Option<(Mono, Option<Snapshot>)>,
 }
 
 #[derive(Clone)]
@@ -92,10 +91,11 @@ pub struct Fleet {
     pub random: Xoshiro256PlusPlus,
     /// Pairs of a relay and a replica that cannot reach each other.
     pub cuts: Vec<(usize, usize)>,
-    /// How many of the hosts, from the first, run a task of [`JOB`] according to the ledger.
-    pub in_ledger: usize,
-    /// How long a history takes to get from one replica to another.
-    pub copy_time: Duration,
+    /// For each host, the seconds in which it runs a task of [`JOB`] according to the ledger.
+    pub lives: Vec<std::ops::Range<u64>>,
+    /// The first replica in reach seals it.
+    pub history: Ideal,
+    pub totals: Totals,
     /// Whether the relays find that the servers have fallen behind.
     pub is_overloaded: bool,
     /// How many whole assignments replicas have sent.
@@ -121,8 +121,9 @@ impl Fleet {
             damage: 0.0,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             cuts: Vec::new(),
-            in_ledger: 0,
-            copy_time: Duration::ZERO,
+            lives: vec![EPOCH + 1..u64::MAX; hosts],
+            history: Ideal::default(),
+            totals: Totals::default(),
             is_overloaded: false,
             assignments_sent: 0,
             relays: (0..RELAYS).map(|_| Default::default()).collect(),
@@ -138,20 +139,19 @@ impl Fleet {
 
     pub fn new_replica(&mut self) -> Replica {
         let id = Incarnation(self.random.random());
-        let (tracker, history) = (Tracker::new(id), History::new(id, self.second()));
+        let (tracker, inbox) = (Tracker::new(id), Inbox::new(64 << 20));
         let events = Vec::new();
         Replica {
             id,
             tracker,
-            history,
+            inbox,
             breaches: Breaches::default(),
             reachable: true,
             skew_seconds: 0,
             events,
             swamped: None,
             resent: 0,
-            refill: None,
-            copy: None,
+            sealer: None,
         }
     }
 
@@ -206,6 +206,9 @@ impl Fleet {
             while let Some(next) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now) {
                 let packet = next.remove();
                 self.deliver(packet);
+            }
+            if self.now.0 / 1_000_000 % 1000 == 600 {
+                self.seal();
             }
             (0..self.replicas.len()).for_each(|index| self.step_replica(index));
             (0..RELAYS).for_each(|index| self.step_relay(index));
@@ -268,12 +271,13 @@ impl Fleet {
                     (true, Up::Bundle(bundle)) => {
                         assert_eq!(backlog.push(now, bundle).and_then(|it| merger.push(it)), None)
                     }
+                    (true, Up::Again(bundle)) => assert_eq!(backlog.push_again(now, bundle), None),
                     (true, up) => self.send_up(relay, &up),
                 }
             }
             Packet::ToReplica(relay, index, up) if self.replicas[index].reachable => {
                 let replica = &mut self.replicas[index];
-                replica.resent += usize::from(matches!(up, Up::Resent(..)));
+                replica.resent += usize::from(matches!(up, Up::Again(_) | Up::Alone(_)));
                 match up {
                     Up::Host(host, start, message) => {
                         let link = LinkId(relay as u64);
@@ -286,22 +290,22 @@ impl Fleet {
                     }
                     Up::Wants(_) | Up::MoreWants(_) => {}
                     Up::Bundle(_) if replica.swamped.is_some() => {}
-                    Up::Resent(..) if replica.swamped.is_some() => {
+                    Up::Again(_) | Up::Alone(_) if replica.swamped.is_some() => {
                         replica.swamped = replica.swamped.map(|resent| resent + 1);
                     }
-                    Up::Bundle(bundle) | Up::Resent(_, bundle) => {
+                    Up::Bundle(bundle)
+                    | Up::Resent(_, bundle)
+                    | Up::Again(bundle)
+                    | Up::Alone(bundle) => {
                         replica.breaches.handle_bundle(second, &bundle);
-                        for receipt in replica.history.handle_bundle(second, bundle) {
-                            self.send(Packet::ToRelay(relay, receipt));
-                        }
+                        replica.inbox.push(now, tailbound_codec::encode(&bundle).into());
                     }
                     Up::Register(_)
                     | Up::Summary(_)
                     | Up::Alive(_)
                     | Up::Probe(_)
                     | Up::Mark(_) => {}
-                    Up::Beacons(beacons) => replica.history.handle_beacons(&beacons),
-                    Up::Answer { .. } | Up::Calls(..) => {}
+                    Up::Beacons(_) | Up::Answer { .. } | Up::Calls(..) => {}
                 }
             }
             Packet::ToRelay(relay, down) => {
@@ -318,29 +322,43 @@ impl Fleet {
         }
     }
 
+    fn seal(&mut self) {
+        let Some(leader) = self.replicas.iter_mut().find(|it| it.reachable) else { return };
+        let (now, second) = (self.now, wall(self.now, leader.skew_seconds).0 / 1000);
+        let (sealer, next) = leader.sealer.get_or_insert_with(|| (self.history.sealer(now), 0));
+        while let Some((bundle, after)) = leader.inbox.next(now, *next) {
+            tailbound_codec::decode(&bundle)
+                .into_iter()
+                .for_each(|it| _ = sealer.handle_bundle(now, it));
+            *next = after;
+        }
+        let (job, promise) = ("web".parse().unwrap(), Promise { targets: Vec::new(), rate: 1 });
+        sealer.handle_services(second, [(JOB, &job, &promise)].into_iter());
+        let lives = self.hosts.iter().zip(&self.lives);
+        let lives = lives.map(|(host, seconds)| {
+            (&host.hello.host, [Life { job: JOB, seconds: seconds.clone() }])
+        });
+        let receipts = self.history.seal(sealer, (now, second), lives);
+        leader.sealer.take_if(|_| receipts.is_none());
+        for receipt in receipts.into_iter().flatten() {
+            let (host, start) = (receipt.host.clone(), receipt.heard.0);
+            receipt
+                .into_messages(&[])
+                .into_iter()
+                .for_each(|it| _ = leader.tracker.send(&host, Some(start), it));
+        }
+        self.totals.follow(&self.history.manifest, &self.history).unwrap();
+    }
+
+    pub fn latency(&self, job: JobId, seconds: std::ops::Range<u64>, step: u64) -> Vec<Window> {
+        let query =
+            WindowQuery { started: vec![EPOCH], ..WindowQuery::requests(job, seconds, step) };
+        self.history.manifest.windows((&query, self.second()), &self.history).unwrap()
+    }
+
     fn step_replica(&mut self, index: usize) {
         let (now, second) = (self.now, self.second());
-        if let Some((_, peer)) = self.replicas[index].refill.take_if(|(at, _)| *at <= now) {
-            let mut copy = Snapshot::default();
-            let whole = self.replicas[peer].history.snapshot().into_pieces().any(|p| copy.push(p));
-            self.replicas[index].copy = Some((now + self.copy_time, whole.then_some(copy)));
-        }
-        if let Some((_, mut copy)) = self.replicas[index].copy.take_if(|(at, _)| *at <= now) {
-            copy.iter_mut().for_each(|copy| self.replicas[index].history.joiner().prepare(copy));
-            self.replicas[index].history.finish_refill(copy);
-        }
         let replica = &mut self.replicas[index];
-        if let Some(peer_name) = replica.history.poll_refill(now) {
-            let peer = (0..3).find(|peer| server(*peer) == peer_name).unwrap_or(index);
-            replica.refill = Some((now + Duration::from_secs(1), peer));
-        }
-        if now.0 / 1_000_000 % 1000 == 50 {
-            let hosts = self.hosts[..self.in_ledger].iter();
-            replica
-                .history
-                .handle_ledger(second, hosts.map(|it| (&it.hello.host, [JOB].into_iter())));
-        }
-        replica.history.poll(second);
         for (host, order) in replica.breaches.poll(second) {
             replica.tracker.send(&host, None, ToHost::Floor(order));
         }
@@ -352,7 +370,7 @@ impl Fleet {
             timing: Default::default(),
             leading: replica.tracker.is_leading(),
             servers: 3,
-            progress: replica.history.progress(),
+            progress: Progress::default(),
         }]);
         let pulses = (0..RELAYS).map(|relay| (LinkId(relay as u64), pulse.clone()));
         for (link, down) in replica.tracker.poll().into_iter().chain(pulses) {
@@ -369,9 +387,9 @@ impl Fleet {
         }
         let (pulses, beacons) = (router.poll(self.now), router.beacons(self.now));
         let old = backlog.poll(self.now, router.catching_up(self.now));
-        let bundles =
-            merger.take().into_iter().chain(old.into_iter().filter_map(|mut it| it.take()));
-        for up in bundles.map(Up::Bundle).chain([Up::Beacons(beacons)]) {
+        let old = old.into_iter().filter_map(|(way, mut it)| Some(way.carry(it.take()?)));
+        for up in merger.take().map(Up::Bundle).into_iter().chain(old).chain([Up::Beacons(beacons)])
+        {
             self.send_up(index, &up);
         }
         for (link, frame) in pulses {
@@ -379,5 +397,27 @@ impl Fleet {
                 frame.into_iter().for_each(|down| self.send(Packet::ToHost(link.0 as usize, down)));
             }
         }
+    }
+}
+
+/// The first delta of a host, with `count` requests that it has not vouched for.
+pub fn delta(host: &str, job: JobId, count: u64) -> Bundle {
+    let one = Contributor {
+        host: name(host.into()),
+        incarnation: Incarnation(1),
+        sequence: 1,
+        kept_from: 1,
+        made: EPOCH,
+        closes: Some((EPOCH, vec![job])),
+        bad: Vec::new(),
+        vouches: Vec::new(),
+        holds: None,
+    };
+    let cell = Cell { series: Series::of_spans(requests(count, 0)), tasks: 1, ..Cell::default() };
+    Bundle {
+        contributors: vec![one],
+        cells: [((EPOCH, job), cell)].into(),
+        dated: EPOCH,
+        ..Bundle::default()
     }
 }

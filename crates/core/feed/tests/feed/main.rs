@@ -2,12 +2,10 @@
 
 mod ages;
 mod assignments;
-mod copies;
 mod coverage;
 mod damage;
 mod fleet;
 mod overload;
-mod owing;
 mod proxies;
 mod splits;
 mod times;

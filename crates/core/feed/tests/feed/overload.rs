@@ -22,7 +22,7 @@ fn overloaded() -> Fleet {
 }
 
 fn counted(fleet: &Fleet) -> u64 {
-    seconds(fleet, 1, fleet.second()).iter().map(|window| window.sketch.count()).sum()
+    seconds(fleet, fleet.second()).iter().map(|window| window.sketch.count()).sum()
 }
 
 #[test]

@@ -2,14 +2,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tailbound_feed::{
-    Beacon, Down, FleetClock, FleetTime, History, JobWindow, RelayClocks, Router, Up,
-};
+use tailbound_feed::{Beacon, Down, FleetClock, FleetTime, JobWindow, RelayClocks, Router, Up};
 use tailbound_model::{Incarnation, Mono};
 
 use crate::{
     fleet::{Fleet, JOB, name, requests, wall},
-    windows::PER_HOST,
+    windows::{PER_HOST, idle},
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -120,28 +118,12 @@ fn what_a_host_measured_before_it_knew_fleet_time_is_counted_in_its_true_second(
             fleet.hosts[0].feed.inherit(start, spill.unwrap().deltas);
         }
         fleet.hosts[0].reachable = true;
-        fleet.run(10_000);
-        for replica in &fleet.replicas {
-            let windows = replica.history.latency(JOB, second - 200..second + 200, 1);
-            let busy = windows.iter().filter(|it| !it.sketch.is_empty());
-            let counts = Vec::from_iter(busy.map(|it| (it.start, it.sketch.count())));
-            assert_eq!(counts, [(second, PER_HOST)], "{skew} s, restarting: {restarts}");
-        }
+        idle(&mut fleet, 10);
+        let windows = fleet.latency(JOB, second - 200..second + 200, 1);
+        let busy = windows.iter().filter(|it| !it.sketch.is_empty());
+        let counts = Vec::from_iter(busy.map(|it| (it.start, it.sketch.count())));
+        assert_eq!(counts, [(second, PER_HOST)], "{skew} s, restarting: {restarts}");
     }
-}
-
-#[test]
-fn a_server_gives_no_receipt_for_requests_that_it_does_not_count() {
-    let mut fleet = Fleet::new(1, 1);
-    fleet.run(2000);
-    fleet.close(0, requests(PER_HOST, 0));
-    let sent = fleet.hosts[0].feed.poll(fleet.now).into_iter();
-    let mut bundles = sent.filter_map(|up| if let Up::Bundle(it) = up { Some(it) } else { None });
-    let undated = tailbound_feed::Bundle { dated: 0, ..bundles.next().unwrap() };
-    let (right, mut history) = (fleet.second(), History::new(Incarnation(1), fleet.second() - 70));
-    assert_eq!(history.handle_bundle(right - 70, undated.clone()), []);
-    assert_eq!(history.handle_bundle(right, undated).len(), 1);
-    assert_eq!(history.latency(JOB, right - 1..right, 1)[0].sketch.count(), PER_HOST);
 }
 
 #[test]

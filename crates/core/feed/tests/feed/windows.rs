@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tailbound_feed::{Breaches, FloorOrder, History, HostEvent, JobWindow, Up, Window};
+use tailbound_feed::{Breaches, Down, FloorOrder, HostEvent, JobWindow, Receipt, ToHost, Window};
 use tailbound_model::Quantile;
 use tailbound_sketch::Series;
 
@@ -19,22 +19,31 @@ pub fn steady(fleet: &mut Fleet, seconds: u64) {
     }
 }
 
-pub fn seconds(fleet: &Fleet, replica: usize, until: u64) -> Vec<Window> {
-    fleet.replicas[replica].history.latency(JOB, EPOCH..until, 1)
+/// Hosts close every second, even if they have no tasks.
+pub fn idle(fleet: &mut Fleet, seconds: u64) {
+    for _ in 0..seconds {
+        fleet.run(1000);
+        let (now, second) = (fleet.now, fleet.second() - 1);
+        fleet
+            .hosts
+            .iter_mut()
+            .for_each(|host| host.feed.push_sketches(now, Some(second), Vec::new()));
+    }
+}
+
+pub fn seconds(fleet: &Fleet, until: u64) -> Vec<Window> {
+    fleet.latency(JOB, EPOCH..until, 1)
 }
 
 pub fn assert_exact(fleet: &Fleet, until: u64, context: &str) {
     let whole: Vec<_> = (EPOCH..until).map(|at| (at, HOSTS as u64 * PER_HOST, 1.0)).collect();
-    for replica in 0..fleet.replicas.len() {
-        let windows = seconds(fleet, replica, until);
-        let seen: Vec<_> =
-            windows.iter().map(|w| (w.start, w.sketch.count(), w.coverage)).collect();
-        assert_eq!(seen, whole, "replica {replica}, {context}");
-    }
+    let windows = seconds(fleet, until);
+    let seen: Vec<_> = windows.iter().map(|w| (w.start, w.sketch.count(), w.coverage)).collect();
+    assert_eq!(seen, whole, "{context}");
 }
 
 #[test]
-fn every_replica_ends_up_exact_after_loss_repeats_and_restarts() {
+fn the_history_ends_up_exact_after_loss_repeats_and_restarts() {
     for seed in 0..100 {
         let mut fleet = Fleet::new(seed, HOSTS);
         steady(&mut fleet, 5);
@@ -51,11 +60,10 @@ fn every_replica_ends_up_exact_after_loss_repeats_and_restarts() {
             }
             let pause = fleet.random.random_range(1..6);
             steady(&mut fleet, pause);
-            for replica in (0..3).filter(|replica| *replica != victim) {
-                for window in seconds(&fleet, replica, fleet.second()) {
-                    let share = window.sketch.count() as f64 / (HOSTS as u64 * PER_HOST) as f64;
-                    assert!(share <= 1.0 && window.coverage <= share, "seed {seed}: {window:?}");
-                }
+
+            for window in seconds(&fleet, fleet.second()) {
+                let share = window.sketch.count() as f64 / (HOSTS as u64 * PER_HOST) as f64;
+                assert!(share <= 1.0 && window.coverage <= share, "seed {seed}: {window:?}");
             }
         }
         fleet.trouble = 0.0;
@@ -92,7 +100,7 @@ fn no_delay_or_restart_makes_a_span_count_twice() {
                 // Each host has a digit of its own, so another's loss cannot hide its repeat.
                 (0..HOSTS).for_each(|host| fleet.close(host, requests(10u64.pow(host as u32), 0)));
             }
-            for window in (0..3).flat_map(|replica| seconds(&fleet, replica, u64::MAX)) {
+            for window in seconds(&fleet, u64::MAX) {
                 let digits = window.sketch.count().to_string();
                 let once = digits.len() <= HOSTS && digits.chars().all(|digit| digit <= '1');
                 assert!(once, "seed {seed}: {digits} at {}", window.start);
@@ -107,7 +115,7 @@ fn a_silent_host_lowers_coverage_until_its_windows_arrive() {
     steady(&mut fleet, 5);
     fleet.hosts[0].reachable = false;
     steady(&mut fleet, 100);
-    let partial = &seconds(&fleet, 0, fleet.second() - 1)[5..];
+    let partial = &seconds(&fleet, fleet.second() - 4)[5..];
     assert!(partial.len() > 90 && partial.iter().all(|window| window.coverage == 5.0 / 6.0));
 
     fleet.hosts[0].reachable = true;
@@ -123,8 +131,9 @@ fn a_restart_of_an_agent_shows_in_the_coverage_of_every_second_that_it_may_have_
     fleet.close(1, requests(PER_HOST, 0));
     fleet.hosts[0] = fleet.new_host(0);
     steady(&mut fleet, 10);
-    let coverage: Vec<_> = seconds(&fleet, 0, EPOCH + 13).iter().map(|w| w.coverage).collect();
-    assert_eq!(coverage[8..], [1.0, 0.5, 0.5, 1.0, 1.0]);
+    let coverage: Vec<_> = seconds(&fleet, EPOCH + 13).iter().map(|w| w.coverage).collect();
+    // The seconds that the two agents closed last and first are each expected once more.
+    assert_eq!(coverage[8..], [1.0, 2.0 / 3.0, 0.5, 2.0 / 3.0, 1.0]);
 }
 
 #[test]
@@ -136,41 +145,6 @@ fn each_replica_in_turn_restarts_and_the_history_survives() {
     }
     steady(&mut fleet, 15);
     assert_exact(&fleet, fleet.second() - 2, "after a rolling restart");
-    let refills = fleet.replicas.iter().map(|replica| replica.history.counts().refills);
-    assert_eq!(refills.collect::<Vec<_>>(), [1, 1, 1]);
-}
-
-#[test]
-fn a_replica_that_has_just_restarted_does_not_claim_the_time_before() {
-    let mut fleet = Fleet::new(1, HOSTS);
-    steady(&mut fleet, 50);
-    fleet.replicas[2] = fleet.new_replica();
-    for _ in 0..15 {
-        steady(&mut fleet, 1);
-        let range = EPOCH..fleet.second() - 1;
-        let sent = (range.end - range.start) * HOSTS as u64 * PER_HOST;
-        for whole in fleet.replicas[2].history.latency(JOB, range, 3600) {
-            assert!(whole.coverage <= whole.sketch.count() as f64 / sent as f64, "{whole:?}");
-        }
-    }
-}
-
-#[test]
-fn totals_do_not_repeat_what_a_copied_history_lacked() {
-    let mut fleet = Fleet::new(1, HOSTS);
-    steady(&mut fleet, 10);
-    fleet.replicas[1].reachable = false;
-    steady(&mut fleet, 8);
-    let behind = fleet.replicas[1].history.snapshot();
-    fleet.replicas[0].history.finish_refill(Some(behind));
-    fleet.replicas[1].reachable = true;
-    steady(&mut fleet, 10);
-    fleet.run(8000);
-    assert_exact(&fleet, EPOCH + 28, "after the copy");
-    assert_eq!(
-        fleet.replicas[0].history.totals()[0].1.series.requests().count(),
-        28 * HOSTS as u64 * PER_HOST
-    );
 }
 
 #[test]
@@ -182,12 +156,9 @@ fn late_spans_join_their_own_window_and_the_totals() {
     fleet.hosts[0].feed.push_sketches(fleet.now, None, vec![late]);
     fleet.run(6000);
 
-    let window = &seconds(&fleet, 1, EPOCH + 4)[3];
+    let window = &seconds(&fleet, EPOCH + 4)[3];
     assert_eq!((window.sketch.count(), window.coverage), (PER_HOST + 7, 1.0));
-    assert_eq!(
-        fleet.replicas[1].history.totals()[0].1.series.requests().count(),
-        20 * PER_HOST + 7
-    );
+    assert_eq!(fleet.totals.cells()[0].1.series.requests().count(), 20 * PER_HOST + 7);
 }
 
 #[test]
@@ -197,10 +168,10 @@ fn a_spike_outlives_the_rollup_and_memory_stops_growing() {
     fleet.run(1000);
     fleet.close(0, requests(PER_HOST, 900));
     steady(&mut fleet, 2 * 3600 + 200);
-    let history = &fleet.replicas[0].history;
-    assert!(history.latency(JOB, 0..u64::MAX, 1).len() < 2 * 3600 + 70);
 
-    let [before, spike] = &history.latency(JOB, EPOCH + 7..EPOCH + 100, 1)[..] else { panic!() };
+    assert!(fleet.latency(JOB, 0..u64::MAX, 1).len() < 2 * 3600 + 70);
+
+    let [before, spike] = &fleet.latency(JOB, EPOCH + 7..EPOCH + 100, 1)[..] else { panic!() };
     assert_eq!((before.start, before.seconds, before.verdicts.bad_seconds()), (EPOCH, 60, 0));
     assert_eq!((spike.start, spike.seconds, spike.verdicts.bad_seconds()), (EPOCH + 60, 60, 1));
     assert_eq!(spike.verdicts.worst.unwrap().second, EPOCH + 70);
@@ -208,7 +179,7 @@ fn a_spike_outlives_the_rollup_and_memory_stops_growing() {
 
     // Whatever the step, the windows tile the range and hold every request once.
     for step in [1, 7, 60, 90, 3600, u64::MAX] {
-        let windows = history.latency(JOB, EPOCH..EPOCH + 7000, step);
+        let windows = fleet.latency(JOB, EPOCH..EPOCH + 7000, step);
         assert!(windows.windows(2).all(|w| w[0].start + w[0].seconds == w[1].start), "{step}");
         assert!(windows.iter().all(|w| w.sketch.count() == w.seconds * PER_HOST), "{step}");
         assert_eq!(windows.iter().map(|window| window.seconds).sum::<u64>(), 7000, "{step}");
@@ -250,7 +221,7 @@ fn late_requests_that_a_fast_clock_dated_ahead_are_no_part_of_a_breach_when_thei
     for (early, orders) in [(0, 2), (12, 0)] {
         let mut breaches = Breaches::default();
         for (host, second, now) in [("a", EPOCH, EPOCH + 1 - early), ("b", EPOCH + 1, EPOCH + 2)] {
-            let mut delta = crate::copies::delta(host, JOB, 0);
+            let mut delta = crate::fleet::delta(host, JOB, 0);
             let (_, mut cell) = delta.cells.pop_first().unwrap();
             cell.series = tailbound_sketch::Series::of_spans(requests(100, 100));
             delta.cells.insert((second, JOB), cell);
@@ -266,7 +237,7 @@ fn late_requests_that_a_fast_clock_dated_ahead_are_no_part_of_a_breach_when_thei
 #[test]
 fn a_delta_that_comes_again_is_no_part_of_a_breach_twice_and_a_late_host_is_waited_for() {
     let delta = |host: &str, second: u64, late: u64| {
-        let mut delta = crate::copies::delta(host, JOB, 0);
+        let mut delta = crate::fleet::delta(host, JOB, 0);
         let (_, mut cell) = delta.cells.pop_first().unwrap();
         cell.series = tailbound_sketch::Series::of_spans(requests(1000, late));
         delta.cells.insert((second, JOB), cell);
@@ -298,46 +269,59 @@ fn single_bad_windows_that_the_service_absorbs_floor_nobody() {
 }
 
 #[test]
-fn a_slow_server_counts_a_new_agents_seconds_if_that_has_learned_fleet_time() {
-    for (learned, counted) in [(true, PER_HOST), (false, 0)] {
-        let mut fleet = Fleet::new(1, 1);
-        fleet.run(2000);
-        let earlier = fleet.hosts[0].feed.learned_time().unwrap();
-        fleet.hosts[0] = fleet.new_host(0);
-        if learned {
-            fleet.hosts[0].feed.resume_time(fleet.now, earlier);
-        }
-        fleet.close(0, requests(PER_HOST, 0));
-        let slow = fleet.second() - 70;
-        let mut history = History::new(fleet.replicas[0].id, slow);
-        for up in fleet.hosts[0].feed.poll(fleet.now) {
-            if let Up::Bundle(bundle) = up {
-                assert_eq!(history.handle_bundle(slow, bundle).len(), 1);
-            }
-        }
-        let windows = history.latency(JOB, EPOCH..EPOCH + 5, 1);
-        assert_eq!(windows.iter().map(|it| it.sketch.count()).sum::<u64>(), counted);
-    }
+fn an_agent_keeps_for_its_next_start_all_that_is_not_committed() {
+    let mut fleet = Fleet::new(1, 1);
+    steady(&mut fleet, 5);
+    fleet.run(1500);
+    let spill = |fleet: &Fleet, late| {
+        fleet.hosts[0].feed.spill(fleet.now, Duration::from_secs(late), 0).map(|it| it.deltas.len())
+    };
+    assert_eq!(spill(&fleet, 0), None);
+    fleet.replicas[0].swamped = Some(0);
+    steady(&mut fleet, 1);
+    assert_eq!([spill(&fleet, 1), spill(&fleet, 0)], [None, Some(1)]);
+    steady(&mut fleet, 19);
+    assert_eq!(spill(&fleet, 1), Some(20));
 }
 
 #[test]
-fn an_agent_that_stops_keeps_what_servers_have_counted_and_not_yet_written() {
+fn a_host_behind_a_relay_of_the_last_release_lets_go_of_what_a_majority_has_and_not_of_what_one_server_has()
+ {
     let mut fleet = Fleet::new(1, 1);
-    for replica in &mut fleet.replicas {
-        replica.history = History::resume(replica.id, EPOCH, None);
-    }
-    steady(&mut fleet, 3);
-    fleet.run(1500);
-    let spill = |late| fleet.hosts[0].feed.spill(fleet.now, late, 0).map(|it| it.deltas.len());
-    assert_eq!([Duration::from_secs(1), Duration::ZERO].map(spill), [None, Some(3)]);
+    fleet.replicas[0].swamped = Some(0);
+    steady(&mut fleet, 5);
+    let (now, server, host) = (fleet.now, fleet.replicas[1].id, &mut fleet.hosts[0]);
+    let left = [server, Receipt::MAJORITY].map(|replica| {
+        let receipt =
+            ToHost::Receipt { replica, through: 3, stored: 3, heard: 0, done: Vec::new() };
+        let (own, down) = (
+            host.feed.time(),
+            Down::Host(host.hello.host.clone(), host.hello.incarnation, receipt),
+        );
+        host.feed.handle_down(now, own, down);
+        host.feed.backlog().0
+    });
+    assert_eq!(left, [5, 2]);
 }
 
 #[test]
-fn a_running_agent_keeps_what_servers_have_counted_and_cannot_write() {
+fn servers_of_the_last_release_are_each_resent_what_they_lack_until_all_have_it() {
     let mut fleet = Fleet::new(1, 1);
-    fleet.replicas[0].history = History::resume(fleet.replicas[0].id, EPOCH, None);
-    steady(&mut fleet, 20);
-    fleet.run(1500);
-    let spill = fleet.hosts[0].feed.spill(fleet.now, Duration::from_secs(1), 0);
-    assert_eq!(spill.map(|it| it.deltas.len()), Some(20));
+    fleet.replicas[0].swamped = Some(0);
+    steady(&mut fleet, 9);
+    fleet.run(100);
+    let (now, host) = (fleet.now, &mut fleet.hosts[0]);
+    let answers = [(0, 9), (1, 2), (2, 9), (1, 9)].map(|(at, through): (usize, _)| {
+        let replica = fleet.replicas[at].id;
+        let receipt =
+            ToHost::Receipt { replica, through, stored: through, heard: 0, done: Vec::new() };
+        let down = Down::Host(host.hello.host.clone(), host.hello.incarnation, receipt);
+        host.feed.handle_down(now, host.feed.time(), down);
+        let resent = host.feed.poll(now).into_iter().filter(|up| up.addressee() == Some(replica));
+        (
+            resent.filter_map(|up| Some(up.into_bundle()?.contributors[0].sequence)).next(),
+            host.feed.backlog().0,
+        )
+    });
+    assert_eq!(answers, [(None, 9), (Some(3), 9), (None, 7), (None, 0)]);
 }

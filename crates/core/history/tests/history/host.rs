@@ -1,11 +1,10 @@
 //! A machine with tasks, and an agent that reports them.
 
-use std::{collections::VecDeque, mem, ops::Range, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 
-use bytes::Bytes;
 use rand::RngExt;
-use tailbound_feed::{Bundle, Cell, Contributor, Vouch};
-use tailbound_history::{Life, Outbox, Receipt, Way};
+use tailbound_feed::{Allowance, Bundle, Cell, Contributor, Outbox, Receipt, Vouch, Way};
+use tailbound_history::Life;
 use tailbound_model::{HostName, Incarnation, JobId, Mono, Quantile, Target};
 use tailbound_sketch::{Recorder, Series};
 
@@ -33,6 +32,7 @@ pub fn delta(host: &HostName, second: u64) -> Bundle {
         closes: Some((second, Vec::new())),
         bad: Vec::new(),
         vouches: Vec::new(),
+        holds: None,
     };
     Bundle { contributors: vec![name], ..Bundle::default() }
 }
@@ -68,8 +68,8 @@ pub struct Host {
     max_bytes: usize,
     tasks: Vec<Task>,
     outbox: Option<Outbox>,
-    spilled: Vec<(Mono, Bytes)>,
-    held: VecDeque<Held>,
+    spilled: Vec<(Incarnation, Vec<u8>)>,
+    held: Vec<Held>,
     late: Vec<Late>,
     /// The last second that an agent closed.
     closed: u64,
@@ -87,7 +87,7 @@ impl Host {
             tasks: Vec::new(),
             outbox: None,
             spilled: Vec::new(),
-            held: VecDeque::new(),
+            held: Vec::new(),
             late: Vec::new(),
             closed: 0,
         }
@@ -112,19 +112,20 @@ impl Host {
         self.down_until = until;
         if let Some(outbox) = self.outbox.take() {
             self.spilled =
-                outbox.unconfirmed().map(|(made, delta)| (made, delta.clone())).collect();
+                outbox.unconfirmed().map(|(start, _, delta)| (start, delta.to_vec())).collect();
             self.late.clear();
             Self::doubt(self.closed..self.closed + 1, truth);
         }
         if !keeps_its_disk {
             self.spilled.clear();
-            self.note_dropped(0, truth);
+            self.note_dropped(&[], truth);
         }
     }
 
-    /// The outbox has dropped its oldest deltas, and has so many left.
-    fn note_dropped(&mut self, left: usize, truth: &mut Truth) {
-        for Held { closes, requests, .. } in self.held.drain(..self.held.len() - left) {
+    /// The outbox has dropped all but the deltas that are `left`.
+    fn note_dropped(&mut self, left: &[(Incarnation, u64)], truth: &mut Truth) {
+        for Held { closes, requests, .. } in self.held.extract_if(.., |it| !left.contains(&it.name))
+        {
             requests
                 .into_iter()
                 .for_each(|((second, job), it)| truth.at(job, second).dropped += it);
@@ -164,24 +165,21 @@ impl Host {
         let is_first = self.outbox.is_none();
         let mut outbox = self.outbox.take().unwrap_or_else(|| {
             let mut outbox = Outbox::new(Incarnation(io.random.random()), self.max_bytes);
-            mem::take(&mut self.spilled)
-                .into_iter()
-                .for_each(|(made, it)| outbox.inherit(made, it));
+            for start in mem::take(&mut self.spilled).chunk_by(|a, b| a.0 == b.0) {
+                outbox.inherit(start[0].0, start.iter().map(|it| &it.1[..]));
+            }
             outbox
         });
         // A new agent may never learn of a task that served into its first second.
         let seen = jobs.into_iter().filter(|_| !is_first || io.random.random_bool(0.5));
         let bundle = self.measure(Vec::from_iter(seen), io, second);
-        let bundle = outbox.push(io.now, bundle);
+        outbox.push(io.now, bundle, None);
+        let (_, bundle) = outbox.poll(io.now, &mut Allowance::default()).remove(0);
         let counts = bundle.cells.iter().map(|(key, it)| (*key, it.series.requests().count()));
         let (one, requests) = (&bundle.contributors[0], Vec::from_iter(counts));
         requests.iter().for_each(|((second, job), count)| truth.at(*job, *second).made += count);
-        self.held.push_back(Held {
-            name: (one.incarnation, one.sequence),
-            closes: second,
-            requests,
-        });
-        self.note_dropped(outbox.unconfirmed().count(), truth);
+        self.held.push(Held { name: (one.incarnation, one.sequence), closes: second, requests });
+        self.note_dropped(&Vec::from_iter(outbox.unconfirmed().map(|it| (it.0, it.1))), truth);
         (self.outbox, self.closed) = (Some(outbox), second);
         self.send(io, Way::New, bundle);
     }
@@ -224,7 +222,8 @@ impl Host {
     pub fn handle_receipt(&mut self, io: &mut Io, receipt: &Receipt, truth: &mut Truth) {
         let hears = io.now >= self.cut_until.max(self.deaf_until);
         let Some(outbox) = self.outbox.as_mut().filter(|_| hears) else { return };
-        let lost = outbox.handle_receipt(receipt);
+        outbox.handle_receipt(receipt.heard, &receipt.done);
+        let lost = outbox.poll(io.now, &mut Allowance::default());
         self.held.retain(|Held { name: (start, sequence), requests, .. }| {
             let is_done =
                 receipt.done.iter().any(|(it, done)| it == start && done.contains(*sequence));

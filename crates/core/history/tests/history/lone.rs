@@ -2,10 +2,10 @@
 
 use std::{ops::Range, time::Duration};
 
-use tailbound_feed::{ALL_BATCH, Attempts, Bundle, Cell, Window, WindowQuery, called};
-use tailbound_history::{
-    Change, Chore, Draft, Life, Manifest, Outbox, Outcome, Sealer, Stale, Unreadable,
+use tailbound_feed::{
+    ALL_BATCH, Allowance, Attempts, Bundle, Cell, Outbox, Window, WindowQuery, called,
 };
+use tailbound_history::{Change, Chore, Draft, Life, Manifest, Outcome, Sealer, Stale, Unreadable};
 use tailbound_model::{HostName, Incarnation, JobId, JobKey, Mono, Promise};
 
 use crate::{
@@ -42,6 +42,10 @@ struct Lone {
     resent: Vec<Bundle>,
     /// The job's name, while the ledger has it.
     service: Option<JobKey>,
+}
+
+fn due(outbox: &mut Outbox) -> impl Iterator<Item = Bundle> + use<> {
+    outbox.poll(Mono(0), &mut Allowance::default()).into_iter().map(|(_, bundle)| bundle)
 }
 
 impl Lone {
@@ -97,8 +101,11 @@ impl Lone {
             panic!()
         };
         for receipt in receipts {
-            let host = self.hosts.iter_mut().find(|host| host.name == receipt.host).unwrap();
-            self.resent.extend(host.outbox.handle_receipt(&receipt).into_iter().map(|it| it.1));
+            let Some(host) = self.hosts.iter_mut().find(|host| host.name == receipt.host) else {
+                continue;
+            };
+            host.outbox.handle_receipt(receipt.heard, &receipt.done);
+            self.resent.extend(due(&mut host.outbox));
         }
         while let Some(chore) = self.manifest.next_chore(self.max_bytes) {
             self.commit(chore.draft(1, &self.manifest, &self.disk).unwrap());
@@ -122,8 +129,8 @@ impl Lone {
                 bundle
                     .cells
                     .insert((self.second - 1, ALL_BATCH), Cell { attempts, ..Cell::default() });
-                let bundle = host.outbox.push(self.now, bundle);
-                self.resent.extend((!host.is_cut_off).then_some(bundle));
+                host.outbox.push(self.now, bundle, None);
+                self.resent.extend(due(&mut host.outbox).filter(|_| !host.is_cut_off));
             }
             for bundle in std::mem::take(&mut self.resent) {
                 self.sealer.handle_bundle(self.now, bundle);
@@ -150,7 +157,7 @@ impl Lone {
     }
 
     fn windows(&self, seconds: Range<u64>, step: u64) -> Vec<Window> {
-        self.manifest.windows(&WindowQuery::requests(JOB, seconds, step), &self.disk).unwrap()
+        self.manifest.windows((&WindowQuery::requests(JOB, seconds, step), 0), &self.disk).unwrap()
     }
 
     /// The different lengths, counts and coverages of those windows.
@@ -216,10 +223,9 @@ fn seconds_become_minutes_and_hours_by_the_time_that_has_passed_and_keep_their_c
         assert_eq!(windows.last().unwrap().seconds, length);
         assert_eq!(windows.iter().map(|it| it.sketch.count()).sum::<u64>(), 180 * 2 * REQUESTS);
         assert_eq!(windows.iter().map(|it| it.verdicts.bad_seconds()).sum::<u64>(), 5);
-        let mut totals = Vec::new();
-        lone.manifest
-            .totals(0..u64::MAX, &lone.disk, |job, all| totals.push((job, all.sketch.count())))
-            .unwrap();
+        let all = lone.manifest.excerpt(0..u64::MAX, None, &lone.disk).unwrap().0;
+        let totals =
+            Vec::from_iter(all.iter().map(|(job, it)| (*job, it.series.requests().count())));
         assert_eq!(totals, [(ALL_BATCH, 0), (JOB, 180 * 2 * REQUESTS)]);
     }
     lone.idle(2 * DAY);
@@ -245,13 +251,13 @@ fn an_account_has_a_stopped_service_by_its_name_and_none_of_another_job_with_its
     for only in ["", "web"] {
         assert_eq!(
             read(&lone, only),
-            (EPOCH + 7..EPOCH + 107, 200, vec![("web".into(), 200 * REQUESTS)])
+            (EPOCH + 7..EPOCH + 106, 206, vec![("web".into(), 198 * REQUESTS)])
         );
     }
     assert_eq!(read(&lone, "other").2, []);
     lone.service = "other".parse().ok();
     lone.run(14);
-    assert_eq!(read(&lone, "").2, [("other".into(), 20 * REQUESTS)]);
+    assert_eq!(read(&lone, "").2, [("other".into(), 18 * REQUESTS)]);
 }
 
 #[test]
@@ -265,7 +271,8 @@ fn a_second_is_unreachable_unless_it_had_requests_or_its_callers_were_answered()
         let cell = Cell { series: requests(is_answered.into(), 3), ..Cell::default() };
         calls.cells.insert((lone.second, called(JOB)), cell);
         lone.run(1);
-        lone.sealer.handle_bundle(lone.now, router.push(lone.now, calls));
+        router.push(lone.now, calls, None);
+        lone.sealer.handle_bundle(lone.now, due(&mut router).next().unwrap());
     }
     // Once from the seconds, and once from their rollup.
     for _ in 0..2 {
@@ -329,7 +336,7 @@ fn no_damaged_bit_reaches_an_answer() {
         for at in 0..file.bytes as usize {
             lone.disk = sound.clone();
             lone.disk.damage(file, at);
-            let read = lone.manifest.windows(&query, &lone.disk).err();
+            let read = lone.manifest.windows((&query, 0), &lone.disk).err();
             let opened = Sealer::open((lone.now, 1), &lone.manifest, &lone.disk).err();
             assert_eq!(read.or(opened), Some(Unreadable::Damaged(file)), "byte {at}");
         }
@@ -351,7 +358,7 @@ fn the_loss_of_any_file_on_all_servers_shows_as_coverage_and_counts_nothing_twic
         // The hosts never hear that the last deltas were counted.
         lone.run_sealing(5, 60);
         let held = lone.disk.clone();
-        lone.commit(Chore::lose(file).draft(1, &lone.manifest, &Disk::default()).unwrap());
+        lone.commit(Chore::lose(vec![file]).draft(1, &lone.manifest, &Disk::default()).unwrap());
         assert!(lone.manifest.files().all(|it| it != file && held.0.contains_key(&it)));
         lone.disk.0.remove(&file);
         lone.reopen();
@@ -385,4 +392,64 @@ fn a_fence_voids_a_draft_that_a_server_may_no_longer_hold_and_its_deltas_count_o
     lone.reopen();
     lone.run(20);
     assert_eq!(lone.kinds(EPOCH + 1..EPOCH + 30, 1), [WHOLE]);
+}
+
+#[test]
+fn the_newest_seconds_have_coverage_at_once_and_a_silent_host_is_missed_in_them() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.run(10);
+    let mut newest_after = |is_cut_off| {
+        lone.hosts[1].is_cut_off = is_cut_off;
+        lone.run(1);
+        let query = WindowQuery::requests(JOB, lone.second - 3..lone.second, 1);
+        let windows = lone.manifest.windows((&query, lone.second), &lone.disk).unwrap();
+        Vec::from_iter(windows.iter().map(|it| it.coverage))
+    };
+    assert_eq!(newest_after(false), [1.0; 3]);
+    assert_eq!(newest_after(true), [1.0, 2.0 / 3.0, 0.5]);
+    assert_eq!(newest_after(true), [2.0 / 3.0, 0.5, 0.5]);
+}
+
+#[test]
+fn a_silent_gateway_is_missed_in_what_it_last_called_though_the_ledger_does_not_list_it() {
+    let mut lone = Lone::new(u64::MAX);
+    let gateway = "edge".parse::<HostName>().unwrap().of_gateway().unwrap();
+    let mut outbox = Outbox::new(Incarnation(2), 1 << 20);
+    for passed in 0..30 {
+        let mut calls = delta(&gateway, lone.second);
+        calls.contributors[0].closes = Some((lone.second, vec![called(JOB)]));
+        let cell = Cell { series: requests(1, 3), tasks: 1, measured: 1000, ..Cell::default() };
+        calls.cells.insert((lone.second, called(JOB)), cell);
+        outbox.push(lone.now, calls, None);
+        lone.resent.extend(due(&mut outbox).filter(|_| passed < 10));
+        lone.run(1);
+    }
+    let query = WindowQuery::requests(called(JOB), EPOCH + 7..EPOCH + 27, 1);
+    let windows = lone.manifest.windows((&query, 0), &lone.disk).unwrap();
+    let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
+    assert_eq!(coverage, [&[1.0, 1.0, 0.5][..], &[0.0; 17]].concat());
+}
+
+#[test]
+fn a_routers_calls_are_missed_until_its_next_agent_has_closed_a_second_even_if_that_lists_none() {
+    let mut lone = Lone::new(u64::MAX);
+    let host = "edge".parse::<HostName>().unwrap().of_gateway().unwrap();
+    let mut starts = [2, 3].map(|start| Outbox::new(Incarnation(start), 1 << 20));
+    for passed in 0..30 {
+        let mut calls = delta(&host, lone.second);
+        if passed < 10 {
+            calls.contributors[0].closes = Some((lone.second, vec![called(JOB)]));
+            let cell = Cell { series: requests(1, 3), tasks: 1, measured: 1000, ..Cell::default() };
+            calls.cells.insert((lone.second, called(JOB)), cell);
+        }
+        if !(10..12).contains(&passed) {
+            let outbox = &mut starts[usize::from(passed > 10)];
+            outbox.push(lone.now, calls, None);
+            lone.resent.extend(due(outbox));
+        }
+        lone.run(1);
+    }
+    let query = WindowQuery::requests(called(JOB), EPOCH + 8..EPOCH + 27, 1);
+    let windows = lone.manifest.windows((&query, 0), &lone.disk).unwrap();
+    assert_eq!(Vec::from_iter(windows.iter().map(|it| it.coverage)), [1.0, 0.5, 0.0, 0.0, 0.0]);
 }

@@ -49,7 +49,7 @@ impl Truth {
         (manifest, files): (&Manifest, &impl Files),
         is_calm: bool,
     ) -> Result<Vec<Window>, String> {
-        let windows = manifest.windows(query, files).map_err(|error| error.to_string())?;
+        let windows = manifest.windows((query, 0), files).map_err(|error| error.to_string())?;
         let mut reached = query.from;
         for window in &windows {
             self.check_unlisted(query.job, reached..window.start, manifest)?;

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::Range, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IteratorRandom};
-use tailbound_feed::{Bundle, Merger, WindowQuery};
-use tailbound_history::{Change, Manifest, Receipt, Way};
+use tailbound_feed::{Bundle, Merger, Receipt, Way, WindowQuery};
+use tailbound_history::{Change, Manifest};
 use tailbound_model::{HostName, JobId, Mono};
 
 use crate::{

@@ -95,6 +95,7 @@ impl Ledger {
     pub(super) fn add_task(&mut self, task: Task) {
         self.job_mut(task.job).live.insert(task.id, task.host);
         self.note_placed(&task, true);
+        self.note_life(None, Some(&task));
         self.reassign_for(&task);
         self.enter(Arc::new(task));
     }
@@ -102,8 +103,9 @@ impl Ledger {
     /// Alters a live task, and returns it as it now is.
     pub(crate) fn edit_task(&mut self, task: TaskRef, edit: impl FnOnce(&mut Task)) -> Arc<Task> {
         let mut held = self.withdraw(task);
-        let told = (held.intent, held.size);
+        let (told, before) = ((held.intent, held.size), (!held.batch).then(|| held.clone()));
         edit(Arc::make_mut(&mut held));
+        self.note_life(before.as_deref(), Some(&held));
         self.enter(held.clone());
         if told != (held.intent, held.size) {
             self.reassign_for(&held);
@@ -119,6 +121,7 @@ impl Ledger {
         let task = self.withdraw(task);
         self.reassign_for(&task);
         self.note_placed(&task, false);
+        self.note_life(Some(&task), None);
         self.counts.tally(state, 1);
         self.note_end(&task);
         if state != TaskState::Succeeded {

@@ -20,6 +20,7 @@ mod health;
 mod hosts;
 mod hot_hosts;
 mod listed;
+mod lives;
 mod load_tests;
 mod luck;
 mod needs;

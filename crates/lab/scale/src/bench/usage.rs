@@ -50,7 +50,7 @@ impl Meter {
             let cores =
                 before.map_or(0.0, |(then, used)| (cpu - used) / (now - then).as_secs_f64());
             let disk = || {
-                let history = disk_bytes(&node.data_dir.join("history.redb"));
+                let history = disk_bytes(&node.data_dir.join("history"));
                 (disk_bytes(&node.data_dir).saturating_sub(history) / MIB, history / MIB)
             };
             let (disk_mib, history_mib) = (node.role == Role::Server).then(disk).unzip();

@@ -1,6 +1,7 @@
 //! A server's loop around the real tracker, history and planner.
 
 mod endpoints;
+mod history;
 mod lanes;
 pub mod raft;
 
@@ -8,9 +9,10 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use tailbound_feed::{
-    Beacon, Breaches, Down, FleetClock, FromHost, History, LinkId, Snapshot, ToHost, Tracker,
-    TrackerEvent, Up,
+    Beacon, Breaches, Down, FleetClock, FromHost, LinkId, Progress, ToHost, Tracker, TrackerEvent,
+    Up,
 };
+use tailbound_history::{Inbox, Sealer, Totals};
 use tailbound_ledger::{Ledger, Standing};
 use tailbound_model::{HostName, Incarnation, Mono};
 use tailbound_planner::{Fleet, Overruns, Silences};
@@ -21,15 +23,14 @@ use self::{
 };
 use crate::{
     clients::{Attempt, Reply},
-    network::{Clock, Io, Node, Packet, Time, millis},
+    network::{Clock, Io, Node, Packet, Time},
     world::RELAYS,
 };
 
-/// The history is judged at every fifth tick.
+/// Floors, budgets and endpoints are looked at in every fifth tick.
 const TICKS_PER_SETTLE: u64 = 5;
 /// The peers are asked after silent hosts every 400 ms.
 const TICKS_PER_INQUIRY: u64 = 8;
-const REFILL_WAIT: Time = millis(1000);
 
 /// One start of a server.
 pub struct Server {
@@ -42,10 +43,12 @@ pub struct Server {
     id: Incarnation,
     time: FleetClock,
     breaches: Breaches,
-    pub history: History,
-    peer_beacons: Vec<Beacon>,
-    /// When it will ask which peer for a copy of its history.
-    pub wants_history: Option<(Time, usize)>,
+    inbox: Inbox,
+    /// While it leads, with the number of the inbox's next bundle.
+    sealer: Option<(Sealer, u64)>,
+    /// The fleet second of its last seal.
+    sealed: u64,
+    pub totals: Totals,
     applied: usize,
     unpublished: u64,
     published: Ledger,
@@ -78,9 +81,10 @@ impl Server {
             id,
             time: FleetClock::new(own),
             breaches: Breaches::default(),
-            history: History::new(id, own.second(clock.mono(io.now))),
-            peer_beacons: Vec::new(),
-            wants_history: None,
+            inbox: Inbox::new(history::INBOX_BYTES),
+            sealer: None,
+            sealed: 0,
+            totals: Totals::after(&io.history.manifest),
             applied: 0,
             unpublished: 0,
             published: Ledger::default(),
@@ -145,18 +149,15 @@ impl Server {
                     None => {}
                 }
             }
-            Up::Bundle(bundle) | Up::Resent(_, bundle) => {
+            Up::Bundle(bundle) | Up::Resent(_, bundle) | Up::Again(bundle) | Up::Alone(bundle) => {
                 self.breaches.handle_bundle(self.time.time().second(now), &bundle);
-                for receipt in self.history.handle_bundle(self.time.time().second(now), bundle) {
-                    io.send(Node::Server(self.index), Node::Relay(relay), Packet::Down(receipt));
-                }
+                self.inbox.push(now, tailbound_codec::encode(&bundle).into());
             }
             Up::Register(_) | Up::Summary(_) | Up::Alive(_) | Up::Probe(_) | Up::Mark(_) => {}
             Up::Beacons(beacons) => {
                 let echo = beacons.iter().find(|it| it.replica == self.id).map(|it| it.sent);
                 self.view.tracker.hearing.handle_relay(now, LinkId(relay as u64), echo);
                 self.time.handle_relayed(now, self.view.clock.own_time(io.now), self.id, &beacons);
-                self.peer_beacons = beacons;
             }
             Up::Answer { .. } | Up::Calls(..) => {}
         }
@@ -169,10 +170,13 @@ impl Server {
         if let Some(lanes) = &mut self.lanes {
             lanes.turn(io, &mut self.raft, &mut self.view);
         }
+        self.seal(io, now);
         self.ticks += 1;
         if self.ticks.is_multiple_of(TICKS_PER_SETTLE) {
-            self.settle_history(io, now);
-            self.note_overruns(now);
+            for (host, order) in self.breaches.poll(self.time.time().second(now)) {
+                self.view.tracker.send(&host, None, ToHost::Floor(order));
+            }
+            self.note_overruns(io, now);
             self.list_endpoints(io, now);
         }
         if self.ticks.is_multiple_of(TICKS_PER_INQUIRY) {
@@ -186,7 +190,7 @@ impl Server {
             timing: self.time.timing(),
             leading: self.view.tracker.is_leading(),
             servers: self.size,
-            progress: self.history.progress(),
+            progress: Progress::default(),
         }];
         self.time.handle_beacons(now, self.view.clock.own_time(io.now), &beacons);
         for relay in 0..RELAYS {
@@ -199,29 +203,13 @@ impl Server {
         self.flush(io);
     }
 
-    fn settle_history(&mut self, io: &Io, now: Mono) {
-        self.history.handle_beacons(&std::mem::take(&mut self.peer_beacons));
-        self.history.poll(self.time.time().second(now));
-        for (host, order) in self.breaches.poll(self.time.time().second(now)) {
-            self.view.tracker.send(&host, None, ToHost::Floor(order));
-        }
-        if let Some(peer) = self.history.poll_refill(now) {
-            let peer = peer.as_str().strip_prefix("server-").and_then(|n| n.parse().ok());
-            self.wants_history = peer.map(|peer| (io.now + REFILL_WAIT, peer));
-        }
-    }
-
-    fn note_overruns(&mut self, now: Mono) {
+    fn note_overruns(&mut self, io: &Io, now: Mono) {
         let Some(second) = self.overruns.next_due(self.time.time().second(now)) else { return };
         let View { ledger, fleet, .. } = &mut self.view;
-        let excerpt = self.history.excerpt(second..second + 1);
+        let excerpt = io.history.manifest.excerpt(second..second + 1, None, &io.history);
+        let excerpt = excerpt.expect("it has every file");
         self.overruns.enter(ledger, |job| excerpt.of(job).series);
         fleet.in_breach = self.overruns.in_breach().into();
-    }
-
-    pub fn copy_history(&self) -> Option<Snapshot> {
-        let mut copy = Snapshot::default();
-        self.history.snapshot().into_pieces().any(|piece| copy.push(piece)).then_some(copy)
     }
 
     /// Applies what is committed, follows the leadership, and publishes assignments.
@@ -234,6 +222,7 @@ impl Server {
                 .into_iter()
                 .for_each(|mut lanes| lanes.refuse_unplanned(io, Time::MAX));
             self.view.tracker.set_leading(now, false);
+            self.sealer = None;
         }
         while self.applied < self.raft.commit {
             self.applied += 1;
@@ -257,7 +246,6 @@ impl Server {
             }
             if host.standing == Standing::Forgotten {
                 tracker.forget(host.name());
-                self.history.forget(host.name());
             }
         }
         self.unpublished = ledger.version().index + 1;

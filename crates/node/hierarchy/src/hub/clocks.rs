@@ -13,8 +13,8 @@ use tailbound_model::{Mono, UnixMillis};
 use tailbound_transport::{Receiver, Role, Sender, clock, connect};
 use tokio::time::{sleep, timeout};
 
-use super::{CLOCKS_AWAITED, Hub, Shared, peers::until_hang_up};
-use crate::link::{Broken, read_clocks};
+use super::{CLOCKS_AWAITED, Hub, Shared};
+use crate::link::{Broken, read_clocks, until_hang_up};
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A peer of an earlier release never answers.

@@ -8,8 +8,8 @@ use tailbound_model::HostName;
 use tailbound_transport::{Receiver, Role, Sender, clock, connect};
 use tokio::time::timeout;
 
-use super::{Shared, peers::until_hang_up};
-use crate::link::{Broken, every};
+use super::Shared;
+use crate::link::{Broken, every, until_hang_up};
 
 /// Two rounds fit between a host's being overdue and its being absent, even if a peer is dead.
 const INTERVAL: Duration = Duration::from_millis(400);

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use tailbound_feed::{Down, FromHost, LinkId, ToHost, TrackerEvent, Up};
 use tailbound_model::{HostName, Incarnation};
@@ -22,13 +23,13 @@ impl Shared {
         first: Message,
         (id, receiver): (LinkId, &mut Receiver),
         back: &Outlet<Down>,
-    ) -> io::Result<Option<Up>> {
+    ) -> io::Result<Option<(Up, Bytes)>> {
         let mut messages = Vec::new();
         self.sift(first, &mut messages, back)?;
         let mut other = None;
         for _ in 1..MESSAGES_PER_HOLD {
             match receiver.recv_by(open).now_or_never().transpose()?.flatten() {
-                Some(Up::Host(host, start, next)) => {
+                Some((Up::Host(host, start, next), _)) => {
                     self.sift((host, start, next), &mut messages, back)?
                 }
                 next => {

@@ -1,24 +1,17 @@
 //! A server's end of the feed.
 //!
-//! Tasks (in `tasks`): one for each channel of each relay, one for beacons, one that settles windows, one that
-//! orders floors, one that copies a peer's history (`refill`), one for its `arrival`, one for `hearsay`, one for `clocks`, and three for the `disk`. The two channels share no lock.
-//! The history's lock is taken only on threads of their own, so that beacons and floors never wait for it.
+//! Tasks (in `tasks`): one for each channel of each relay, one for beacons, one that orders floors, one for `hearsay`
+//! and one for `clocks`. The two channels share no lock. Bundles are left in the latency history's [`Intake`].
 
-mod arrival;
 mod clocks;
-mod disk;
 mod hearsay;
 mod hosts;
 mod logs;
-mod peers;
-mod queries;
-mod refill;
-mod sketches;
 mod tasks;
 
 use std::{
     collections::HashMap,
-    ops::Range,
+    io,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -26,19 +19,21 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::{Mutex, MutexGuard};
-use tailbound_archive::Archive;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use tailbound_feed::{
-    Beacon, Breaches, Cell, Down, Excerpt, FleetClock, FleetTime, History, HistoryCounts, LinkId,
-    Measured, Member, Progress, Reading, RelayClocks, Request, Service, ToHost, Tracker,
+    Breaches, Down, FleetClock, FleetTime, LinkId, Measured, Member, Opening, Receipt, RelayClocks,
+    Request, ToHost, Tracker,
 };
-use tailbound_model::{HostName, Incarnation, JobId, JobKey, Mono, UnixMillis};
-use tailbound_transport::{Identity, Listener, Role, clock, names, vital};
+use tailbound_historian::Intake;
+use tailbound_model::{HostName, Incarnation, JobKey, Mono, UnixMillis};
+use tailbound_transport::{Connection, Identity, Listener, Role, clock, connect, names, vital};
 use tailbound_wire::{Absences, Assignment, CallReport};
-use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::{logs::AskError, queries::Provisional};
+pub use self::logs::AskError;
 use crate::{
     link::{Outlet, read_clocks},
     pieces::Outgoing,
@@ -49,6 +44,12 @@ use crate::{
 const EVENT_QUEUE: usize = 65_536;
 /// About a second of a hundred relays' merged reports.
 const CALLS_QUEUE: usize = 1024;
+/// A peer that is turned away dials again.
+const PEERS_QUEUE: usize = 64;
+/// It leaves a client the time to ask another server.
+const PEERS_AWAITED: Duration = Duration::from_secs(3);
+/// Digests need the same lock.
+const RECEIPTS_PER_HOLD: usize = 512;
 /// Relays attach to a server that has started within this time.
 const CLOCKS_AWAITED: Duration = Duration::from_secs(4);
 
@@ -61,6 +62,8 @@ pub struct HubEvents {
     pub digests: mpsc::Receiver<Measured>,
     /// Routers' reports, on every replica, each with about when it was made.
     pub calls: mpsc::Receiver<(CallReport, Mono)>,
+    /// Other servers that have dialled for files of the latency history.
+    pub peers: mpsc::Receiver<Connection>,
 }
 
 /// Figures about a [`Hub`], for metrics.
@@ -70,14 +73,6 @@ pub struct HubStats {
     pub relays: usize,
     /// Messages that found a queue full.
     pub dropped_messages: u64,
-    /// Deltas counted and missed.
-    pub progress: Progress,
-    /// The size of the history, and what it has turned away.
-    pub history: HistoryCounts,
-    /// The size of the history on disk.
-    pub stored_bytes: u64,
-    /// Whether the last attempt to write it failed.
-    pub unwritten: bool,
 }
 
 /// A server's end of the feed. It stops when the last clone is dropped.
@@ -92,8 +87,6 @@ struct Urgent {
     tracker: Tracker,
     relays: HashMap<LinkId, Arc<Outlet<Down>>>,
     members: Vec<Member>,
-    /// A copy of the history's, so that beacons need not wait for its lock.
-    progress: Progress,
 }
 
 #[derive(Debug)]
@@ -103,38 +96,17 @@ struct Shared {
     replica: Incarnation,
     urgent: Mutex<Urgent>,
     breaches: Mutex<Breaches>,
-    /// Room for the bundles that have been watched for breaches, and wait for the history.
-    waiting_cells: Semaphore,
-    history: Mutex<History>,
-    archive: Archive,
-    /// Held from the taking of a checkpoint until it is written, so that they reach the disk in order.
-    writer: Mutex<()>,
-    write_now: Notify,
-    rounds: watch::Sender<disk::Rounds>,
-    unwritten: AtomicBool,
-    /// Turns for readers' glances at the history, and for peers' queries.
-    glances: Arc<Semaphore>,
-    peers_queries: Semaphore,
-    /// Whether the disk has a history that could not be read yet, and so must not be written over.
-    unread: AtomicBool,
-    /// Whether the disk has come to hold what the peers had when this replica started.
-    arrived: AtomicBool,
+    intake: Arc<Intake>,
     started: Mono,
-    /// Whether it began with a history, which its own clock alone should not move.
+    /// Whether it began with a record of the time, which its own clock alone should not move.
     resumed: bool,
-    /// Whether the archive has everything that any peer's had, when they were last compared.
-    compared: AtomicBool,
-    compare_now: Notify,
-    /// When a peer last had more of a window that was short here.
-    found_behind: Mutex<Option<Mono>>,
-    /// Whether it has had the time to copy a peer's history since it started.
-    caught_up: watch::Sender<bool>,
     clock: Mutex<FleetClock>,
     /// They count only while this is the cluster's only server.
     relay_clocks: Mutex<RelayClocks>,
     is_only_server: AtomicBool,
-    /// The latest from any relay, on their way from the urgent channel to the history.
-    peer_beacons: Mutex<Vec<Beacon>>,
+    /// The latest start of each server that relays have told of.
+    starts: Mutex<HashMap<HostName, Incarnation>>,
+    peers: mpsc::Sender<Connection>,
     log_queries: Mutex<logs::Queries>,
     transfers: Mutex<Outgoing>,
     listings: crate::listings::Publisher,
@@ -148,19 +120,16 @@ impl Hub {
     /// The roles that its listener must accept: relays, and peers that want its history.
     pub const CALLERS: &[Role] = &[Role::Relay, Role::Server];
 
-    /// Starts serving relays on `listener`, with the history that `archive` holds. Needs a runtime.
-    pub fn start(identity: Identity, listener: Listener, archive: Archive) -> (Self, HubEvents) {
-        let loaded = disk::load(&archive);
-        let unread = loaded.is_err();
-        let kept = loaded.unwrap_or_else(|error| {
-            tracing::warn!("cannot read the latency history, and will keep trying: {error}");
-            None
-        });
+    /// Starts serving relays on `listener`. The disk has `recorded` a time, unless the server is new. Needs a runtime.
+    pub fn start(
+        identity: Identity,
+        listener: Listener,
+        intake: Arc<Intake>,
+        recorded: Option<UnixMillis>,
+    ) -> (Self, HubEvents) {
         let (replica, (now, own)) = (Incarnation(rand::random()), read_clocks());
         let (requests, digests) = (mpsc::channel(EVENT_QUEUE), mpsc::channel(EVENT_QUEUE));
-        let calls = mpsc::channel(CALLS_QUEUE);
-        let (resumed, history) = (kept.is_some(), History::resume(replica, own.second(now), kept));
-        let recorded = FleetTime::at(now, UnixMillis(history.settled().saturating_mul(1000)));
+        let (calls, peers) = (mpsc::channel(CALLS_QUEUE), mpsc::channel(PEERS_QUEUE));
         let shared = Arc::new(Shared {
             sealer: Sealer::new(identity.clone()),
             identity,
@@ -169,30 +138,18 @@ impl Hub {
                 tracker: Tracker::new(replica),
                 relays: HashMap::new(),
                 members: Vec::new(),
-                progress: Progress::default(),
             }),
-            resumed,
+            resumed: recorded.is_some(),
             breaches: Mutex::default(),
-            waiting_cells: Semaphore::new(sketches::WAITING_CELLS),
-            history: Mutex::new(history),
-            archive,
-            writer: Mutex::default(),
-            write_now: Notify::new(),
-            rounds: watch::Sender::default(),
-            unwritten: AtomicBool::new(unread),
-            glances: Arc::new(Semaphore::new(queries::GLANCES)),
-            peers_queries: Semaphore::new(peers::QUERIES),
-            unread: AtomicBool::new(unread),
-            arrived: AtomicBool::new(false),
+            intake,
             started: now,
-            compared: AtomicBool::new(false),
-            compare_now: Notify::new(),
-            found_behind: Mutex::default(),
-            caught_up: watch::Sender::new(false),
             clock: Mutex::new(FleetClock::new(own)),
-            relay_clocks: Mutex::new(RelayClocks::new(if resumed { recorded } else { own })),
+            relay_clocks: Mutex::new(RelayClocks::new(
+                recorded.map_or(own, |wall| FleetTime::at(now, wall)),
+            )),
             is_only_server: AtomicBool::new(false),
-            peer_beacons: Mutex::default(),
+            starts: Mutex::default(),
+            peers: peers.0,
             log_queries: Mutex::default(),
             transfers: Mutex::default(),
             listings: Default::default(),
@@ -202,7 +159,8 @@ impl Hub {
             dropped: AtomicU64::new(0),
         });
         let task = AbortOnDropHandle::new(tokio::spawn(vital::task(shared.clone().run(listener))));
-        let events = HubEvents { requests: requests.1, digests: digests.1, calls: calls.1 };
+        let events =
+            HubEvents { requests: requests.1, digests: digests.1, calls: calls.1, peers: peers.1 };
         (Self { shared, _task: Arc::new(task) }, events)
     }
 
@@ -214,7 +172,6 @@ impl Hub {
     /// After becoming the leader, [`Hub::publish`] every host's assignment.
     pub fn set_leading(&self, leading: bool) {
         self.shared.at_tracker(|tracker| tracker.set_leading(clock::now(), leading));
-        self.shared.arrive_if_alone();
     }
 
     /// Tells relays which servers to attach to, and this replica where its peers are.
@@ -222,7 +179,6 @@ impl Hub {
         members.iter().for_each(|member| names::foresee(&member.address));
         self.shared.is_only_server.store(members.len() == 1, Relaxed);
         self.shared.urgent.lock().members = members;
-        self.shared.arrive_if_alone();
     }
 
     /// Sets what a host should hold, and sees to it that the host learns it. Only a leader's count.
@@ -266,7 +222,7 @@ impl Hub {
     /// Drops a host that the ledger has forgotten. Call it on every replica.
     pub fn forget(&self, host: &HostName) {
         self.shared.at_tracker(|tracker| tracker.forget(host));
-        self.shared.history.lock().forget(host);
+
         self.shared.sealer.forget(host);
     }
 
@@ -320,75 +276,52 @@ impl Hub {
             .at_tracker(|tracker| tracker.send(host, Some(incarnation), ToHost::Refused(reason)));
     }
 
-    /// Whether other servers may have history that this one's disk lacks, since it started not long ago.
-    pub fn is_copying_history(&self) -> bool {
-        self.shared.is_copying()
-    }
-
-    /// Whether the last attempt to write the history to the disk failed.
-    pub fn is_history_unwritten(&self) -> bool {
-        self.shared.unwritten.load(std::sync::atomic::Ordering::Relaxed)
-    }
-
-    /// Returns once [`Hub::is_copying_history`] is false.
-    pub async fn history_copied(&self) {
-        while self.is_copying_history() {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+    /// Sends each to its host.
+    pub fn send_receipts(&self, receipts: Vec<Receipt>) {
+        let mut servers = vec![self.shared.replica];
+        let peers = self.shared.peers();
+        servers.extend(
+            peers.iter().filter_map(|peer| self.shared.starts.lock().get(&peer.name).copied()),
+        );
+        let mut receipts = receipts.into_iter().peekable();
+        while receipts.peek().is_some() {
+            self.shared.at_tracker(|tracker| {
+                for receipt in receipts.by_ref().take(RECEIPTS_PER_HOLD) {
+                    let (host, start) = (receipt.host.clone(), receipt.heard.0);
+                    for message in receipt.into_messages(&servers) {
+                        tracker.send(&host, Some(start), message);
+                    }
+                }
+            });
         }
     }
 
-    /// See [`Archive::leave_to_log`].
-    pub fn leave_to_log(&self, bytes: u64) {
-        self.shared.archive.leave_to_log(bytes);
+    /// A connection that comes out of that server's [`HubEvents::peers`].
+    pub async fn dial_for_files(&self, server: &HostName) -> io::Result<Connection> {
+        let peer = self.shared.peers().into_iter().find(|peer| peer.name == *server);
+        let address = peer.ok_or_else(|| io::Error::other("it is not a member"))?.address;
+        let mut connection = connect(address, &self.shared.identity, &[Role::Server]).await?;
+        connection.send(&Opening::Files).await?;
+        Ok(connection)
     }
 
-    /// Writes what the disk lacks of the history. Call it before the server stops.
-    pub async fn flush(&self) {
-        self.shared.write(true).await;
-    }
-
-    /// See [`History::handle_ledger`] and [`History::handle_services`].
-    pub fn expect<'a>(
-        &self,
-        hosts: impl Iterator<Item = (&'a HostName, impl Iterator<Item = JobId>)>,
-        services: impl Iterator<Item = Service<'a>>,
-    ) {
-        let Some(second) = self.shared.trusted_second() else { return };
-        let services = Vec::from_iter(services);
-        // The ledger is read with the history's lock free.
-        let mut hosts = Vec::from_iter(hosts);
-        let history = self.shared.history.lock();
-        hosts.retain(|(host, _)| history.is_overdue(second, host));
-        drop(history);
-        let read = |(host, jobs)| (host, Vec::from_iter(jobs).into_iter());
-        let hosts = Vec::from_iter(hosts.into_iter().map(read));
-        let Some((mut history, second)) = self.shared.present_history() else { return };
-        history.handle_ledger(second, hosts.into_iter());
-        history.handle_services(second, services.into_iter());
-    }
-
-    /// See [`History::handle_unreached`].
-    pub fn note_unreached(&self, jobs: Vec<JobId>) {
-        if let Some(second) = self.shared.trusted_second().filter(|_| !jobs.is_empty()) {
-            self.shared.history.lock().handle_unreached(second, jobs.into_iter());
-        }
-    }
-
-    /// See [`History::handle_started`]. It reads `hosts` only for a while after a stop or a pause.
-    pub fn expect_since<'a>(&self, hosts: impl Iterator<Item = (&'a HostName, Vec<(JobId, u64)>)>) {
-        if self.shared.history.lock().has_just_missed_seconds() {
-            hosts.for_each(|(host, tasks)| self.shared.history.lock().handle_started(host, tasks));
-        }
-    }
-
-    /// Every job's requests from fleet second `from` up to `to`, which are among the newest.
-    pub fn excerpt(&self, from: u64, to: u64) -> Excerpt {
-        self.shared.history.lock().excerpt(from..to)
-    }
-
-    /// Each job's requests since this server started, up to a few seconds ago.
-    pub fn totals(&self) -> Vec<(JobId, Cell)> {
-        self.shared.history.lock().totals()
+    /// The first answer of any peer to a `question` that only servers of release 0.5 take.
+    pub async fn ask_peers<T: DeserializeOwned>(&self, question: Opening) -> Option<T> {
+        let ask = async |peer: Member| {
+            let mut connection =
+                connect(peer.address, &self.shared.identity, &[Role::Server]).await?;
+            connection.send(&question).await?;
+            connection.recv().await
+        };
+        let mut answers = FuturesUnordered::from_iter(self.shared.peers().into_iter().map(ask));
+        let first = async {
+            loop {
+                if let Ok(answer) = answers.next().await? {
+                    break Some(answer);
+                }
+            }
+        };
+        tokio::time::timeout(PEERS_AWAITED, first).await.ok()?
     }
 
     /// Fleet time, by which windows are labelled.
@@ -403,16 +336,7 @@ impl Hub {
 
     /// For metrics.
     pub fn stats(&self) -> HubStats {
-        let relays = self.relays();
-        let history = self.shared.history.lock();
-        HubStats {
-            relays,
-            dropped_messages: self.shared.dropped.load(Relaxed),
-            progress: history.progress(),
-            history: history.counts(),
-            stored_bytes: self.shared.archive.bytes(),
-            unwritten: self.shared.unwritten.load(Relaxed),
-        }
+        HubStats { relays: self.relays(), dropped_messages: self.shared.dropped.load(Relaxed) }
     }
 }
 
@@ -429,11 +353,6 @@ impl Shared {
         result
     }
 
-    fn read(&self, seconds: Range<u64>, job: Option<JobId>) -> Reading {
-        let second = self.second();
-        self.history.lock().read(second, seconds, job)
-    }
-
     fn peers(&self) -> Vec<Member> {
         let members = self.urgent.lock().members.clone();
         members.into_iter().filter(|member| member.name != *self.identity.name()).collect()
@@ -443,24 +362,6 @@ impl Shared {
         if !queued {
             self.dropped.fetch_add(1, Relaxed);
         }
-    }
-
-    /// The second by which the history may move on. A server that has just started knows only its own
-    /// clock, and waits a little for the others'.
-    fn trusted_second(&self) -> Option<u64> {
-        let is_checked = !self.awaits_relays_clock();
-        let (clock, now) = (self.clock.lock(), clock::now());
-        let has_waited = !self.resumed || now.since(self.started) >= CLOCKS_AWAITED;
-        Some(
-            clock.agreed().filter(|_| is_checked).or(has_waited.then(|| clock.time()))?.second(now),
-        )
-    }
-
-    /// The history, and the second in which it was locked. It would take one that was read before a long
-    /// wait for a step back of fleet time, and expect again the seconds that hosts had closed meanwhile.
-    fn present_history(&self) -> Option<(MutexGuard<'_, History>, u64)> {
-        let history = self.history.lock();
-        Some((history, self.trusted_second()?))
     }
 
     fn second(&self) -> u64 {

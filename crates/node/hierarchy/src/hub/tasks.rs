@@ -2,18 +2,18 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::FutureExt;
-use tailbound_feed::{BEACON_INTERVAL, Beacon, Channel, Down, LinkId, Opening, ToHost, Topic, Up};
+use tailbound_feed::{
+    BEACON_INTERVAL, Beacon, Channel, Down, LinkId, Opening, Progress, ToHost, Topic, Up,
+};
 use tailbound_model::{HostName, MAX_MEASUREMENT_AGE};
 use tailbound_transport::{
     Connection, Listener, Receiver, Role, Sender, clock, decode_frame, vital,
 };
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::task::JoinSet;
 
-use super::{
-    Shared, Urgent,
-    sketches::{Queue, Waiting},
-};
+use super::{Shared, Urgent};
 use crate::{
     link::{Broken, Outlet, SHARED_LINGER, every},
     pieces::Next,
@@ -26,15 +26,17 @@ const BEACONS_PER_MEMBER_LIST: u64 = 5;
 const BEACONS_PER_SWEEP: u64 = 1200;
 /// Adds to the time from a service-wide breach to its floor.
 const FLOOR_INTERVAL: Duration = Duration::from_millis(250);
-const SETTLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Relays pass most of a host's messages on unread. One that is malformed, or that names another host
-/// inside, gives `None`: it must not cost the relay its connection.
-pub(super) fn open(frame: &[u8]) -> tailbound_codec::Result<Option<Up>> {
+/// inside, gives `None`: it must not cost the relay its connection. A bundle comes with its frame.
+pub(super) fn open(frame: &[u8]) -> tailbound_codec::Result<Option<(Up, Bytes)>> {
     match decode_frame(frame) {
         Ok(ref up @ Up::Host(ref host, ..)) if !up.speaks_only_for(host) => Ok(None),
         Err(tailbound_codec::Error::Malformed(_)) if Topic::of(frame).is_some() => Ok(None),
-        other => other.map(Some),
+        Ok(up @ (Up::Bundle(_) | Up::Resent(..) | Up::Again(_) | Up::Alone(_))) => {
+            Ok(Some((up, Bytes::copy_from_slice(frame))))
+        }
+        other => other.map(|up| Some((up, Bytes::new()))),
     }
 }
 
@@ -42,13 +44,9 @@ impl Shared {
     pub(super) async fn run(self: Arc<Self>, mut listener: Listener) {
         let mut tasks = JoinSet::new();
         tasks.spawn(vital::task(self.clone().send_beacons()));
-        tasks.spawn(vital::task(self.clone().settle()));
+
         tasks.spawn(vital::task(self.clone().order_floors()));
-        tasks.spawn(vital::task(self.clone().keep_history_whole()));
-        tasks.spawn(vital::task(self.clone().keep_writing()));
-        tasks.spawn(vital::task(self.clone().write_for_readers()));
-        tasks.spawn(vital::task(self.clone().keep_archive_whole()));
-        tasks.spawn(vital::task(self.clone().arrive()));
+
         tasks.spawn(vital::task(self.clone().follow_clocks()));
         tasks.spawn(vital::task(self.clone().ask_after_silent_hosts()));
         for id in (0..).map(LinkId) {
@@ -64,42 +62,35 @@ impl Shared {
         }
     }
 
-    async fn converse(self: &Arc<Self>, id: LinkId, connection: Connection) -> Broken {
+    async fn converse(self: &Arc<Self>, id: LinkId, mut connection: Connection) -> Broken {
+        let opening = connection.recv().await?;
+        if let (Role::Server, Opening::Files) = (connection.peer.role, &opening) {
+            self.count_drop(self.peers.try_send(connection).is_ok());
+            return Err(io::Error::other("it is the history's from here on"));
+        }
         let Connection { peer, mut sender, mut receiver, .. } = connection;
         let outlet = Arc::new(Outlet::new(RELAY_QUEUE));
-        let revocations = match (peer.role, receiver.recv().await?) {
+        let revocations = match (peer.role, opening) {
             (Role::Relay, Opening::Channel(Channel::Urgent)) => {
                 let revocations = crate::revoked::announce(&self.identity, peer.role, &outlet);
                 self.urgent.lock().relays.insert(id, outlet.clone());
                 revocations.left_future()
             }
             (Role::Relay, Opening::Channel(Channel::Bulk)) => std::future::pending().right_future(),
-            (Role::Server, Opening::History) => return self.send_history(sender, receiver).await,
-            (Role::Server, Opening::Archive) => return self.send_slices(sender, receiver).await,
-            (Role::Server, Opening::Progress) => return self.send_progress(sender, receiver).await,
             (Role::Server, Opening::Clock) => return self.send_clock(sender, receiver).await,
             (Role::Server, Opening::Silent(hosts)) => {
                 return self.send_silences(&hosts, sender, receiver).await;
-            }
-            (Role::Server, Opening::Windows(query)) => {
-                return self.send_windows(query, sender, receiver).await;
-            }
-            (Role::Server, Opening::Account(query)) => {
-                return self.send_account(query, sender, receiver).await;
             }
             (_, opening) => return Err(io::Error::other(format!("it may not open {opening:?}"))),
         };
         let queue =
             |sender: &mut Sender, down| self.pack(down)?.map_or(Ok(()), |down| sender.queue(&down));
         let witness = self.sealer.witnesses.relay(peer.clone());
-        let (for_history, waiting) = mpsc::unbounded_channel();
-        let receiving =
-            self.receive((id, &peer.name), &mut receiver, for_history, &outlet, &witness);
-        let taking = futures::future::join(receiving, self.count_waiting(waiting, &outlet));
+        let receiving = self.receive((id, &peer.name), &mut receiver, &outlet, &witness);
         tokio::select! {
             biased;
             broken = outlet.drain(&mut sender, SHARED_LINGER, queue) => broken,
-            (broken, ()) = taking => broken,
+            broken = receiving => broken,
             broken = witness.tell(&outlet) => broken,
             broken = revocations => broken,
         }
@@ -129,11 +120,11 @@ impl Shared {
         self.sealer.seal_encoded(host, start, &body).map(Some)
     }
 
-    async fn receive<'a>(
-        self: &'a Arc<Self>,
+    async fn receive(
+        self: &Arc<Self>,
         (id, relay): (LinkId, &HostName),
         receiver: &mut Receiver,
-        for_history: Queue<'a>,
+
         back: &Outlet<Down>,
         witness: &crate::witnesses::RelayWitness<'_>,
     ) -> Broken {
@@ -142,7 +133,7 @@ impl Shared {
             if next.is_none() {
                 next = receiver.recv_by(open).await?;
             }
-            let Some(up) = next.take() else {
+            let Some((up, frame)) = next.take() else {
                 self.count_drop(false);
                 continue;
             };
@@ -150,10 +141,13 @@ impl Shared {
                 Up::Host(host, start, message) => {
                     next = self.hear((host, start, message), (id, receiver), back).await?;
                 }
-                Up::Bundle(bundle) | Up::Resent(_, bundle) => {
+                Up::Bundle(bundle)
+                | Up::Resent(_, bundle)
+                | Up::Again(bundle)
+                | Up::Alone(bundle) => {
                     let second = self.second();
                     self.breaches.lock().handle_bundle(second, &bundle);
-                    self.enqueue(&for_history, Waiting::Bundle(bundle)).await;
+                    self.intake.push(frame);
                 }
                 Up::Answer { host, query, answer, .. } => {
                     self.log_queries.lock().handle_answer(&(host, query), &answer);
@@ -171,7 +165,9 @@ impl Shared {
                         self.count_drop(self.calls.try_send((calls, clock::now() - age)).is_ok());
                     }
                 }
-                Up::Probe(probe) => self.enqueue(&for_history, Waiting::Probe(probe)).await,
+                // The relay then has its hosts put off all sketches but those that are over a target.
+                Up::Probe(probe) if probe.channel == Channel::Bulk && self.intake.is_behind() => {}
+                Up::Probe(probe) => self.count_drop(back.push(Down::Probe(probe), 1)),
                 Up::Wants(wants) => self.listings.handle_wants(id, wants),
                 Up::MoreWants(wants) => self.listings.handle_more_wants(id, wants),
                 Up::Alive(relay) => {
@@ -193,7 +189,7 @@ impl Shared {
         drop(clock);
         let echo = beacons.iter().find(|it| it.replica == self.replica).map(|it| it.sent);
         self.urgent.lock().tracker.hearing.handle_relay(now, id, echo);
-        *self.peer_beacons.lock() = beacons;
+        self.starts.lock().extend(beacons.into_iter().map(|it| (it.name, it.replica)));
     }
 
     /// A new beacon, which this replica's own clock has taken.
@@ -209,7 +205,7 @@ impl Shared {
             timing,
             leading: urgent.tracker.is_leading(),
             servers: urgent.members.len(),
-            progress: urgent.progress,
+            progress: Progress::default(),
         };
         self.clock.lock().handle_beacons(now, own, std::slice::from_ref(&beacon));
         beacon
@@ -232,21 +228,6 @@ impl Shared {
                 urgent.tracker.sweep(now);
                 self.transfers.lock().sweep(now);
             }
-        }
-    }
-
-    async fn settle(self: Arc<Self>) {
-        let mut timer = every(SETTLE_INTERVAL);
-        loop {
-            timer.tick().await;
-            let polled = self.aside(|hub| {
-                let (mut history, second) = hub.present_history()?;
-                history.handle_beacons(&std::mem::take(&mut *hub.peer_beacons.lock()));
-                history.poll(second);
-                Some(history.progress())
-            });
-            let Some(progress) = polled.await else { continue };
-            self.urgent.lock().progress = progress;
         }
     }
 

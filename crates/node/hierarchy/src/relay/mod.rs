@@ -307,7 +307,9 @@ impl Relay {
     }
 
     fn handle_up(&self, up: Up) {
-        if let Up::Bundle(bundle) | Up::Resent(_, bundle) = &up {
+        if let Up::Bundle(bundle) | Up::Resent(_, bundle) | Up::Again(bundle) | Up::Alone(bundle) =
+            &up
+        {
             self.deltas.fetch_add(bundle.contributors.len(), Relaxed);
         }
         match up {
@@ -316,6 +318,10 @@ impl Relay {
                 let pressing = self.backlog.lock().push(clock::now(), bundle);
                 let full = pressing.and_then(|bundle| self.merger.lock().push(bundle));
                 full.into_iter().for_each(|bundle| self.send_up(Up::Bundle(bundle)));
+            }
+            Up::Again(bundle) => {
+                let full = self.backlog.lock().push_again(clock::now(), bundle);
+                full.into_iter().for_each(|bundle| self.send_up(Up::Again(bundle)));
             }
             Up::Calls(second, calls) => self.merger.lock().push_calls(second, &calls),
             Up::Summary(signed) => drop(self.identity.learn_summary(signed)),
@@ -335,14 +341,14 @@ impl Relay {
         let mut merger = self.merger.lock().poll(load).unwrap_or_default();
         merger.take_calls().for_each(|calls| self.send_up(calls));
         let old = self.backlog.lock().poll(clock::now(), present);
-        let bundles = [merger].into_iter().chain(old).filter_map(|mut merger| merger.take());
-        bundles.for_each(|bundle| self.send_up(Up::Bundle(bundle)));
+        let all = [(tailbound_feed::Way::New, merger)].into_iter().chain(old);
+        all.filter_map(|(way, mut it)| Some(way.carry(it.take()?))).for_each(|up| self.send_up(up));
     }
 
     fn send_up(&self, up: Up) {
         match &up {
             Up::Bundle(bundle) => self.metrics.sketches_out.inc_by(bundle.cells.len() as u64),
-            Up::Resent(..) => self.metrics.resent.inc(),
+            Up::Resent(..) | Up::Again(_) | Up::Alone(_) => self.metrics.resent.inc(),
             _ => self.metrics.messages_up.inc(),
         };
         self.forward(Way::of(&up), &Envelope::new(&up));

@@ -65,7 +65,7 @@ impl Way {
         Self {
             channel: up.channel(),
             addressee: up.addressee(),
-            is_resent: matches!(up, Up::Resent(..)),
+            is_resent: matches!(up, Up::Resent(..) | Up::Again(_) | Up::Alone(_)),
         }
     }
 }
@@ -226,7 +226,7 @@ impl Session for (Arc<Relay>, Arc<Upstream>) {
 }
 
 /// Whether the leader, or else every parent in reach, has fallen behind. One slow follower holds up
-/// nobody: it can copy a peer's history.
+/// nobody: it copies the leader's history.
 pub(super) fn are_behind(upstreams: &[Arc<Upstream>], now: Mono) -> bool {
     let live = upstreams.iter().filter(|it| it.is_live(now));
     let (behind, prompt): (Vec<_>, Vec<_>) = live.partition(|it| it.is_behind(now));

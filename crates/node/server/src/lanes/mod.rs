@@ -53,15 +53,15 @@ fn run_giving_way(lane: impl Future<Output = ()>) {
 }
 
 /// One loop during one term as leader.
-struct Lead<'a> {
+pub struct Lead<'a> {
     replica: &'a Replica,
-    term: u64,
-    tenure: Tenure,
+    pub term: u64,
+    pub tenure: Tenure,
 }
 
 impl<'a> Lead<'a> {
     /// Waits until this replica leads and has applied everything from earlier terms.
-    async fn begin(replica: &'a Replica) -> Self {
+    pub async fn begin(replica: &'a Replica) -> Self {
         let mut leaders = replica.consensus.leader();
         loop {
             match replica.leading_term() {
@@ -77,7 +77,7 @@ impl<'a> Lead<'a> {
         }
     }
 
-    fn is_current(&self) -> bool {
+    pub fn is_current(&self) -> bool {
         self.replica.leading_term() == Some(self.term)
     }
 

@@ -72,7 +72,7 @@ pub async fn follow(replica: Arc<Replica>, digests: mpsc::Receiver<Measured>, ca
 /// The log must still have the room that it needs while it grows, and while a snapshot is being written.
 async fn keep_room_for_the_log(replica: &Replica) {
     loop {
-        replica.hub.leave_to_log(2 * replica.consensus.status().needed_bytes);
+        replica.history.folder().leave_to_log(2 * replica.consensus.status().needed_bytes);
         sleep(Duration::from_secs(1)).await;
     }
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tailbound_planner::Overruns;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::replica::Replica;
+use crate::{figures, replica::Replica};
 
 /// The time between looks for a second that is due.
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -25,8 +25,8 @@ pub(super) async fn keep(replica: Arc<Replica>) {
 }
 
 fn enter(replica: &Replica, overruns: &mut Overruns, second: u64) {
-    let Replica { hub, measurements, .. } = replica;
-    let excerpt = hub.excerpt(second, second + 1);
+    let (measurements, excerpt) =
+        (&replica.measurements, figures::excerpt(replica, second..second + 1, None));
     let requests = |job| excerpt.of(job).series;
     overruns.enter(&replica.applied(), requests);
     *measurements.in_breach.lock() = Arc::new(overruns.in_breach());

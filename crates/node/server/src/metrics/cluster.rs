@@ -44,7 +44,7 @@ impl Collector for Scrape {
             hosts(&mut out, &fleet, &survey)?;
             work(&mut out, &fleet, survey.ledger)?;
             teams::write(&mut out, survey.ledger)?;
-            services::write(&mut out, &fleet, survey.ledger, replica.hub.totals())
+            services::write(&mut out, &fleet, survey.ledger, replica.history.totals())
         })
     }
 }
@@ -53,6 +53,7 @@ fn server(out: &mut Writer, replica: &Replica) -> fmt::Result {
     let (status, feed) = (replica.consensus.status(), replica.hub.stats());
     let voters = replica.consensus.members().iter().filter(|seat| seat.voter).count();
     let expiry = replica.identity.expires().seconds();
+    let files = replica.history.folder();
     let specs = replica.applied().spec_bytes() as f64;
     for (name, help, value) in [
         ("server_is_leader", "1 if this server leads.", status.is_leader.into()),
@@ -60,9 +61,12 @@ fn server(out: &mut Writer, replica: &Replica) -> fmt::Result {
         ("server_voters", "Voting servers in the cluster.", voters as f64),
         ("server_applied_index", "The last log entry applied.", status.applied_index as f64),
         ("server_snapshot_bytes", "The size of the last snapshot.", status.snapshot_bytes as f64),
-        ("server_history_bytes", "Memory held by latency windows.", feed.history.bytes as f64),
-        ("server_history_stored_bytes", "The latency history on disk.", feed.stored_bytes as f64),
-        ("server_history_unwritten", "1 while it cannot be written.", feed.unwritten.into()),
+        ("server_history_stored_bytes", "The latency history on disk.", files.bytes() as f64),
+        (
+            "server_history_unwritten",
+            "1 while it cannot be written.",
+            files.trouble().is_some().into(),
+        ),
         ("server_job_spec_bytes", "Job specifications, as counted against their limit.", specs),
         ("server_disk_free_bytes", "Room left for the log.", status.free_bytes as f64),
         ("server_relays", "Relays attached to this server.", feed.relays as f64),
@@ -75,16 +79,6 @@ fn server(out: &mut Writer, replica: &Replica) -> fmt::Result {
         "server_dropped_messages",
         "Feed messages that found a queue full.",
         feed.dropped_messages,
-    )?;
-    out.counter(
-        "server_missed_sketches",
-        "Hosts' sketches that were never counted here.",
-        feed.progress.skipped,
-    )?;
-    out.counter(
-        "server_misdated_requests",
-        "Requests left out of the latency history because their window lay in the future.",
-        feed.history.misdated_requests,
     )
 }
 

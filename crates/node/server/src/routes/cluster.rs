@@ -75,12 +75,12 @@ pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
             .last
             .map_or_else(String::new, |last| format!("{epoch:020}-{}", last.sortable())),
         behind: (status.behind.map(|behind| behind.to_string()))
-            .or_else(|| replica.hub.is_copying_history().then(|| format!("it {COPYING}"))),
+            .or_else(|| replica.is_copying_history().then(|| format!("it {COPYING}"))),
         forks: forks.map(|path| path.display().to_string()).collect(),
         later_epoch: epochs::followed_instead(&replica),
         hold: status.hold.map(|hold| hold.to_string()).or_else(|| replica.hold(&ledger)),
         erased,
-        history_unwritten: replica.hub.is_history_unwritten(),
+        history_unwritten: replica.history.folder().trouble().is_some(),
     })
 }
 
@@ -130,9 +130,12 @@ pub async fn remove_member(
         let dial = tailbound_transport::names::connect(&leaving.member.peer_address);
         matches!(tokio::time::timeout(COPY_AWAITED, dial).await, Ok(Ok(_)))
     };
-    if tokio::time::timeout(COPY_AWAITED, replica.hub.history_copied()).await.is_err()
-        && is_up().await
-    {
+    let copied = async {
+        while replica.is_copying_history() {
+            tokio::time::sleep(LOOK_AGAIN / 20).await;
+        }
+    };
+    if tokio::time::timeout(COPY_AWAITED, copied).await.is_err() && is_up().await {
         return Err(ApiError::no_quorum(format!("{} {COPYING}", replica.me.name)));
     }
     // It goes on if the client leaves.

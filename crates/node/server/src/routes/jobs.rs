@@ -77,7 +77,7 @@ pub async fn read(
                 let rollout = (!summary.batch).then(|| super::versions::rollout(&survey, job));
                 (summary, assessment.state.map(|_| assessment.reason), notes, rollout)
             });
-        let recent = figures::recent(&replica);
+        let recent = figures::recent(&replica, Some(job.id));
         let measured = figures::measured(job, &recent);
         let body = Job {
             summary,

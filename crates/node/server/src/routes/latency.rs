@@ -4,13 +4,18 @@ use std::sync::{Arc, LazyLock};
 
 use axum::{Extension, extract::State, response::Response};
 use tailbound_api::{Latency, LatencyQuery, LatencySeries, Source, TargetCount, Window};
-use tailbound_hierarchy::{WindowQuery, called};
+use tailbound_hierarchy::{Opening, WindowQuery, called};
+use tailbound_history::Manifest;
 use tailbound_model::{JobKey, Quantile, Target};
 use tailbound_sketch::Which;
 
-use super::{find_job, history::vet, with_record};
+use super::{
+    find_job,
+    history::{ask_earlier_release, read as read_history},
+    with_record,
+};
 use crate::{
-    expected,
+    history,
     http::{ApiError, ApiResult, Cleared, LargeReads, Name, Query, json_aside, paging},
     replica::Replica,
     views::millis,
@@ -25,7 +30,6 @@ const PAGE_WINDOWS: usize = 3_600;
 /// In the year 5138. A larger time was surely given in milliseconds.
 const LATEST_TIME: f64 = 1e11;
 
-/// A read that waits for its server's start takes no turn.
 static QUERIES: LazyLock<LargeReads> = LazyLock::new(LargeReads::default);
 
 pub async fn read(
@@ -45,10 +49,10 @@ pub async fn read(
     let to = to.unwrap_or(now);
     let from = paging::after(query.page.as_deref())?.or(from);
     let from = from.unwrap_or(to.saturating_sub(DEFAULT_SECONDS.max(step)));
-    let _a_peer_may_answer = replica.hub.caught_up(deadline).await;
+
     let turn = QUERIES.turn(&scope).await?;
-    let started = expected::started(&ledger, job);
-    let changed = expected::changed(&ledger, job);
+    let started = history::started(&ledger, job);
+    let changed = history::changed(&ledger, job);
     let (job, template) = (job.id, job.spec().template.clone());
     let series = query.source.unwrap_or_default();
     let (job, which, started) = match series {
@@ -57,11 +61,19 @@ pub async fn read(
         LatencySeries::Callers => (called(job), Which::Requests, Vec::new()),
     };
     let asked = WindowQuery { job, from: from.min(to), to, step, which, started };
-    let hub = replica.hub.clone();
+    let earlier = ask_earlier_release(&replica, Opening::Windows(asked.clone())).await;
+    let (terms, read) = ((to, deadline, query.provisional), move |it: &Manifest, files: &_| {
+        it.windows((&asked, now), files)
+    });
     // A read of the disk cannot be cancelled, so it keeps its turn if the client leaves.
-    let read = tokio::spawn(async move { (hub.latency(asked).await, turn) });
-    let ((stored, settled), turn) = read.await.map_err(ApiError::internal)?;
-    let provisional = vet(&replica, settled, query.provisional)?;
+    let read = tokio::spawn(async move {
+        (
+            if let Some(it) = earlier { Ok(it) } else { read_history(&replica, terms, read).await },
+            turn,
+        )
+    });
+    let (read, turn) = read.await.map_err(ApiError::internal)?;
+    let (stored, provisional) = read?;
     json_aside(move || {
         let _turn = turn;
         let targets = template.promise.as_ref().map_or(&[][..], |promise| &promise.targets);

@@ -3,7 +3,6 @@
 use std::{
     cmp::Reverse,
     sync::{Arc, LazyLock},
-    time::Instant,
 };
 
 use axum::{Extension, extract::State, response::Response};
@@ -12,19 +11,24 @@ use tailbound_api::{
     ReportQuery, Source, TargetReport,
 };
 use tailbound_hierarchy::{
-    Account, AccountQuery, Attempts, Named, Spell, Window, called, callee_of,
+    Account, AccountQuery, Attempts, Named, Opening, Spell, Window, called, callee_of,
 };
+use tailbound_history::Manifest;
 use tailbound_ledger::{Job, Ledger, Refusal};
 use tailbound_model::JobKey;
 use tailbound_planner::names_spans;
 use tailbound_sketch::{Bounds, Seen, Spending, Tally};
 
-use super::{history::vet, latency::period, with_record};
+use super::{
+    history::{ask_earlier_release, read as read_history},
+    latency::period,
+    with_record,
+};
 use crate::{
-    expected, figures,
-    http::{ApiResult, Cleared, LargeReads, Query, aside, json_aside},
+    figures, history,
+    http::{ApiError, ApiResult, Cleared, LargeReads, Query, json_aside},
     replica::Replica,
-    views::{self, millis},
+    views::millis,
 };
 
 pub const DEFAULT_SECONDS: u64 = 30 * 24 * 3600;
@@ -41,23 +45,23 @@ pub async fn read(
     Query(query): Query<ReportQuery>,
 ) -> ApiResult<Response> {
     let (from, to) = period(query.from, query.to)?;
-    let has_history = replica.hub.caught_up(deadline).await;
-    vet(&replica, has_history, query.provisional)?;
+
     let turn = REPORTS.turn(&scope).await?;
     let to = to.unwrap_or(u64::MAX).min(replica.hub.now().0 / 1000 + 1);
     let from = from.unwrap_or(to.saturating_sub(DEFAULT_SECONDS)).min(to);
-    let (hub, only, began) = (replica.hub.clone(), query.job.clone(), Instant::now());
-    let (ledger, (mut account, was_read), asked) = aside(move || {
-        let is_wanted = |job: &&Job| only.as_ref().is_none_or(|it| it == job.name());
-        let wanted = views::services(&ledger).filter(is_wanted);
-        let started = wanted.map(|job| (job.id, expected::started(&ledger, job))).collect();
-        let asked = AccountQuery { seconds: from..to, only, started };
-        Ok((ledger, hub.account(&asked), asked))
-    })
-    .await?;
-    replica.hub.complete(&mut account, asked, began.elapsed()).await;
-    let settled = has_history.and(was_read).and(replica.hub.secure(from..to).await);
-    let provisional = vet(&replica, settled, query.provisional)?;
+    let (terms, only) = ((to, deadline, query.provisional), query.job.clone());
+    let asked = AccountQuery { seconds: from..to, only: only.clone(), ..AccountQuery::default() };
+    let earlier = ask_earlier_release(&replica, Opening::Account(asked)).await;
+    let read = move |it: &Manifest, files: &_| it.account(from..to, only.as_ref(), files);
+    // A read of the disk cannot be cancelled, so it keeps its turn if the client leaves.
+    let read = tokio::spawn(async move {
+        (
+            if let Some(it) = earlier { Ok(it) } else { read_history(&replica, terms, read).await },
+            turn,
+        )
+    });
+    let (read, turn) = read.await.map_err(ApiError::internal)?;
+    let (account, provisional) = read?;
     json_aside(move || {
         let _turn = turn;
         let mut promises = promises(&account, &ledger);
@@ -83,21 +87,20 @@ pub async fn incidents(
     Extension(Cleared { scope, deadline, .. }): Extension<Cleared>,
     Query(query): Query<IncidentQuery>,
 ) -> ApiResult<Response> {
-    let (has_history, hub) = (replica.hub.caught_up(deadline).await, replica.hub.clone());
-    let (incidents, complete_from) = aside(move || {
-        let hour_ago = (hub.now().0 / 1000).saturating_sub(RECENT_SECONDS);
-        let (from, mut spells) = hub.spells(hour_ago);
-        spells.retain(|(Named { name, .. }, _)| {
-            scope.shows(name.team()) && query.job.as_ref().is_none_or(|only| only == name)
-        });
+    let (turn, now) = (REPORTS.turn(&scope).await?, replica.hub.now().0 / 1000);
+    let (hour_ago, only) = (now.saturating_sub(RECENT_SECONDS), query.job);
+    let read = move |manifest: &Manifest, files: &_| {
+        let wanted = |name: &JobKey| {
+            scope.shows(name.team()) && only.as_ref().is_none_or(|only| only == name)
+        };
+        let spells = manifest.spells(hour_ago, wanted, files)?;
         let all = spells.iter().flat_map(|(named, spells)| incidents_in(&named.name, spells));
-        let (incidents, from) = latest(all.collect(), from);
-        Ok((incidents, (from > hour_ago).then_some(from)))
-    })
-    .await?;
-    let start = incidents.iter().map(|incident| incident.start).min().unwrap_or(0);
-    let written = replica.hub.secure(start..incidents.first().map_or(0, |last| last.end)).await;
-    let provisional = vet(&replica, has_history.and(written), query.provisional)?;
+        Ok(latest(all.collect(), hour_ago))
+    };
+    let ((incidents, from), provisional) =
+        read_history(&replica, (now, deadline, query.provisional), read).await?;
+    let complete_from = (from > hour_ago).then_some(from);
+    drop(turn);
     let time = replica.hub.now().seconds();
     json_aside(move || Ok(IncidentList { time, incidents, complete_from, provisional })).await
 }
@@ -156,7 +159,7 @@ fn promises(account: &Account, ledger: &Ledger) -> Vec<PromiseReport> {
     };
     // The history keeps no filters, so an earlier version may have had any.
     let had_plain_filter =
-        |job: &Job| expected::changed(ledger, job) <= account.seconds.start && !names_spans(job);
+        |job: &Job| history::changed(ledger, job) <= account.seconds.start && !names_spans(job);
     let served = account.services.iter().filter(|(job, ..)| callee_of(*job).is_none());
     let each = served.map(|(job, named, all)| {
         promise(named, all, as_called(*job), !ledger.job(*job).is_some_and(had_plain_filter))

@@ -32,7 +32,7 @@ pub async fn explain(
     let ledger = super::with_record(ledger, &name);
     let (server, known) = (replica.clone(), ledger.clone());
     let (mut why, mut suspects) = aside(move || {
-        let recent = figures::recent(&server);
+        let recent = figures::recent(&server, None);
         server.measurements.survey(&known, |survey| {
             let job = known.job_named(name.as_str()).filter(|_| query.host.is_none());
             let suspects = job.map(|job| culprits::suspects(&survey, &recent, job));

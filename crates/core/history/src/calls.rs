@@ -1,0 +1,53 @@
+//! The jobs that a host's router calls. The ledger knows neither those nor the gateways, so the books keep their lives.
+
+use serde::{Deserialize, Serialize};
+use tailbound_feed::callee_of;
+use tailbound_model::JobId;
+
+use crate::Life;
+
+/// A silent router is taken to call what it last did for so many seconds. After that only the ledger speaks for it.
+const TRUSTED_SECONDS: u64 = 300;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Calls {
+    /// The second that the host's newest delta closed.
+    last: u64,
+    /// Each job's number, its first second, and the second after its last once a later one has been closed without it.
+    lives: Vec<(JobId, u64, Option<u64>)>,
+}
+
+impl Calls {
+    /// The host has closed `second` with these `jobs`. After a step back of time, its newest delta has an earlier one.
+    pub fn handle_closed(&mut self, (second, jobs): &(u64, Vec<JobId>), is_newest: bool) {
+        if *second <= self.last && !is_newest {
+            return;
+        }
+        // A new agent may not have heard from the router yet, so the seconds up to its first are still owed.
+        let end = self.last.saturating_add(TRUSTED_SECONDS).min(second.saturating_add(1));
+        let mut new = Vec::from_iter(jobs.iter().copied().filter(|job| callee_of(*job).is_some()));
+        new.sort_unstable();
+        let mut is_known = vec![false; new.len()];
+        for (job, start, ended) in self.lives.iter_mut().filter(|life| life.2.is_none()) {
+            match new.binary_search(job) {
+                Ok(at) => (is_known[at], *start) = (true, *second.min(start)),
+                Err(_) => *ended = Some(end),
+            }
+        }
+        let begun = new.into_iter().zip(is_known).filter(|(_, is_known)| !is_known);
+        self.lives.extend(begun.map(|(job, _)| (job, *second, None)));
+        self.last = *second;
+    }
+
+    pub fn lives(&self) -> impl Iterator<Item = Life> {
+        let presumed = self.last.saturating_add(TRUSTED_SECONDS);
+        self.lives
+            .iter()
+            .map(move |&(job, start, end)| Life { job, seconds: start..end.unwrap_or(presumed) })
+    }
+
+    /// Keeps the ended lives only if they reach into the `unsettled` seconds, or just beyond.
+    pub fn forget_ended(&mut self, unsettled: &std::ops::RangeInclusive<u64>) {
+        self.lives.retain(|(.., end)| end.is_none_or(|end| unsettled.contains(&end)));
+    }
+}

@@ -1,0 +1,158 @@
+//! Takes over the history that a server of release 0.5 or earlier has stored.
+//!
+//! One leader imports one server's from beginning to end, since only its books go with its cells. The next leader
+//! begins again, until the first seal has been committed.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tailbound_feed::{Names, Stored, Tier};
+use tailbound_model::{HostName, Incarnation, JobId};
+
+use crate::{
+    Change, Draft, File, Lane, Manifest, Ranges,
+    block::{Builder, Row},
+    debts::Charges,
+    manifest::{Edit, Part},
+};
+
+/// A draft of so many bytes or files is full.
+const MAX_BYTES: usize = 32 << 20;
+const MAX_FILES: usize = 256;
+
+/// What an old history knows of one start of one host.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Counted {
+    /// The start and the host.
+    pub sender: (Incarnation, HostName),
+    /// No earlier delta would be counted any more.
+    pub floor: u64,
+    /// Deltas that are surely counted.
+    pub sequences: Vec<Range<u64>>,
+    /// The latest of the seconds that those closed.
+    pub closed: Vec<u64>,
+}
+
+/// A piece of an old history.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Exported {
+    /// Every job's cell, at the finest length at which the slices still add up.
+    Slice(Tier, u64, Vec<(JobId, Stored)>),
+    /// So many of a job's tasks ran in seconds of which no cell is kept.
+    Holes(Vec<(JobId, Range<u64>, u64)>),
+    /// Some of the starts whose deltas it has counted.
+    Counted(Vec<Counted>),
+    /// The last piece.
+    End {
+        /// The services' names.
+        names: Names,
+        /// The seconds whose unreported tasks are all known.
+        known: Ranges,
+        /// The first second that it has not settled.
+        until: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Imported {
+    /// Whether it takes the place of what an earlier leader had imported.
+    is_first: bool,
+    slices: Vec<(Tier, u64, File)>,
+    holes: Option<(Range<u64>, File)>,
+}
+
+/// The part of an old history that has not been drafted yet.
+#[derive(Debug, Default)]
+pub struct Import {
+    has_begun: bool,
+    slices: Vec<(Tier, u64, Bytes)>,
+    holes: Charges,
+    /// The files of the last draft.
+    drafted: Vec<File>,
+}
+
+impl Import {
+    /// Takes the next piece, and says whether [`Import::draft`] is due.
+    pub fn push(&mut self, piece: Exported) -> bool {
+        match piece {
+            Exported::Slice(tier, start, cells) => {
+                let mut block = Builder::default();
+                for (job, cell) in cells {
+                    block.push(job, &Row { cells: vec![(start, cell)], ..Row::default() });
+                }
+                self.slices.push((tier, start, block.finish()));
+            }
+            Exported::Holes(holes) => holes
+                .into_iter()
+                .for_each(|(job, seconds, tasks)| self.add_hole(job, seconds, tasks)),
+            Exported::Counted(_) | Exported::End { .. } => {}
+        }
+        self.slices.len() >= MAX_FILES
+            || self.slices.iter().map(|it| it.2.len()).sum::<usize>() >= MAX_BYTES
+    }
+
+    fn add_hole(&mut self, job: JobId, seconds: Range<u64>, tasks: u64) {
+        let hole = self.holes.0.entry((job, seconds)).or_default();
+        *hole = hole.saturating_add_unsigned(tasks);
+    }
+
+    /// Drafts what it has been given. Commit each draft before the next, and the last before the first seal.
+    pub fn draft(&mut self, term: u64, manifest: &Manifest) -> Draft {
+        let (number, mut files) = (manifest.number(Lane::Upkeep) + 1, Vec::new());
+        let mut name = |content: Bytes| {
+            files.push_mut((File::of((Lane::Upkeep, number, term), &content), content)).0
+        };
+        let imported = Imported {
+            is_first: !self.has_begun,
+            slices: self
+                .slices
+                .iter()
+                .map(|(tier, start, it)| (*tier, *start, name(it.clone())))
+                .collect(),
+            holes: Charges(self.holes.0.clone())
+                .into_block()
+                .map(|(span, it)| (span, name(it.finish()))),
+        };
+        self.drafted = files.iter().map(|(file, _)| *file).collect();
+        Draft::new(Change { number, edit: Edit::Import(imported) }, files)
+    }
+
+    /// Takes a manifest in which the last draft is decided, and says whether it was committed. If not, draft again.
+    pub fn handle_manifest(&mut self, manifest: &Manifest) -> bool {
+        let is_committed =
+            self.drafted.first().is_none_or(|first| manifest.files().any(|it| it == *first));
+        if is_committed {
+            *self = Self { has_begun: true, ..Self::default() };
+        }
+        is_committed
+    }
+}
+
+impl Manifest {
+    /// Whether nothing has been sealed yet, so that a leader must first import the history that it has stored.
+    pub fn awaits_import(&self) -> bool {
+        self.progress.until == 0
+    }
+
+    pub(crate) fn import(&mut self, Imported { is_first, slices, holes }: &Imported) {
+        if *is_first {
+            (self.hours, self.holes) = Default::default();
+        }
+        self.holes.extend(holes.clone());
+        for &(tier, start, file) in slices {
+            let hour = self.hours.entry(Tier::Hour.start(start)).or_default();
+            if tier == Tier::Hour {
+                (hour.rollup, hour.is_coarse) = (Some(file), true);
+                continue;
+            }
+            let minute = hour.minutes.entry(Tier::Minute.start(start)).or_default();
+            match tier {
+                Tier::Second => {
+                    minute.fresh.push(Part { file, seconds: 1 << (start % Tier::Minute.length()) })
+                }
+                _ => (minute.rollup, minute.is_coarse) = (Some(file), true),
+            }
+        }
+    }
+}

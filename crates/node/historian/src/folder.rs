@@ -1,0 +1,174 @@
+//! The history's files on one disk. Every call blocks on it.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, DirBuilder},
+    io::{self, Write},
+    ops::Range,
+    os::unix::fs::{DirBuilderExt, FileExt},
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tailbound_history::{File, Files, Manifest, Unreadable};
+
+use crate::room::Room;
+
+const MANIFEST: &str = "manifest";
+
+/// A folder of immutable files. One appears under its name only when it is whole and synced.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    held: Mutex<BTreeSet<File>>,
+    log_needs: AtomicU64,
+    drafts: AtomicU64,
+    /// Why the last write failed, if it did.
+    trouble: Mutex<Option<String>>,
+    /// The room that its files took when the disk ran short, for as long as it is.
+    cramped_at: Mutex<Option<u64>>,
+}
+
+impl Folder {
+    /// The one in a server's `data` folder.
+    pub fn open(data: &Path) -> io::Result<Self> {
+        let path = data.join("history");
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        let mut held = BTreeSet::new();
+        for entry in fs::read_dir(&path)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|it| it == "new") {
+                fs::remove_file(path)?;
+            } else {
+                held.extend(path.file_name().and_then(|name| name.to_str()?.parse::<File>().ok()));
+            }
+        }
+        // A crash may have left names that are not synced, and this start will say that they are.
+        [&path, &path.join("..")].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())?;
+        let (log_needs, drafts, trouble, cramped_at) = Default::default();
+        Ok(Self { path, held: Mutex::new(held), log_needs, drafts, trouble, cramped_at })
+    }
+
+    /// From now on it leaves at least this much of the disk free, however small the disk is.
+    pub fn leave_to_log(&self, bytes: u64) {
+        self.log_needs.store(bytes, Relaxed);
+    }
+
+    /// Why the last write failed, if it did.
+    pub fn trouble(&self) -> Option<String> {
+        self.trouble.lock().clone()
+    }
+
+    /// The files that it has.
+    pub fn held(&self) -> BTreeSet<File> {
+        self.held.lock().clone()
+    }
+
+    /// Returns once the files would outlast a power cut.
+    pub(crate) fn store(&self, files: &[(File, Bytes)]) -> io::Result<()> {
+        let result = self.write(files);
+        let trouble = result.as_ref().err().map(io::Error::to_string);
+        match (std::mem::replace(&mut *self.trouble.lock(), trouble), &result) {
+            (None, Err(error)) => tracing::warn!("cannot write the latency history: {error}"),
+            (Some(_), Ok(())) => tracing::info!("the latency history is written again"),
+            _ => {}
+        }
+        result
+    }
+
+    fn write(&self, files: &[(File, Bytes)]) -> io::Result<()> {
+        let new = Vec::from_iter(files.iter().filter(|(file, _)| !self.held.lock().contains(file)));
+        if new.is_empty() {
+            return Ok(());
+        }
+        let bytes = new.iter().map(|(file, _)| file.room()).sum();
+        Room::of(&self.path, self.log_needs.load(Relaxed))?.take(bytes)?;
+        for (file, content) in &new {
+            self.put(&file.to_string(), content)?;
+        }
+        fs::File::open(&self.path)?.sync_all()?;
+        self.held.lock().extend(new.iter().map(|(file, _)| file));
+        Ok(())
+    }
+
+    fn put(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        let draft = self.path.join(format!("{}.new", self.drafts.fetch_add(1, Relaxed)));
+        let written = fs::File::create(&draft).and_then(|mut it| {
+            it.write_all(content)?;
+            it.sync_all()?;
+            fs::rename(&draft, self.path.join(name))
+        });
+        written.inspect_err(|_| drop(fs::remove_file(&draft)))
+    }
+
+    /// The room that its files take.
+    pub fn bytes(&self) -> u64 {
+        self.held.lock().iter().map(File::room).sum()
+    }
+
+    /// The most that the history should take of this disk. On one that is short, it stays as large as it was.
+    pub(crate) fn limit(&self) -> u64 {
+        let room = Room::of(&self.path, self.log_needs.load(Relaxed));
+        let mut cramped_at = self.cramped_at.lock();
+        *cramped_at = room
+            .is_ok_and(|it| it.is_cramped())
+            .then(|| cramped_at.unwrap_or_else(|| self.bytes()));
+        cramped_at.unwrap_or(u64::MAX)
+    }
+
+    /// Keeps a copy of a manifest beside its files, since a backup's names files that are long gone.
+    pub(crate) fn save(&self, manifest: &Manifest) -> io::Result<()> {
+        self.put(MANIFEST, &manifest.to_bytes())?;
+        fs::File::open(&self.path)?.sync_all()
+    }
+
+    /// The last manifest that was saved, unless there is none or it is damaged.
+    pub fn saved(&self) -> io::Result<Option<Manifest>> {
+        match fs::read(self.path.join(MANIFEST)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            content => Ok(Manifest::from_bytes(&content?)),
+        }
+    }
+
+    /// One that cannot be deleted is found again at the next start.
+    pub(crate) fn remove(&self, files: &[File]) {
+        for file in files {
+            self.held.lock().remove(file);
+            drop(fs::remove_file(self.path.join(file.to_string())));
+        }
+    }
+
+    /// All of a file, or `None` if this disk surely has no sound copy.
+    pub(crate) fn load(&self, file: File) -> io::Result<Option<Bytes>> {
+        let content = match fs::read(self.path.join(file.to_string())) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.held.lock().remove(&file);
+                return Ok(None);
+            }
+            content => content?,
+        };
+        if !file.is(&content) {
+            tracing::warn!("{}, and will be copied from a peer", Unreadable::Damaged(file));
+            self.remove(&[file]);
+            return Ok(None);
+        }
+        Ok(Some(content.into()))
+    }
+}
+
+impl Files for Folder {
+    fn read(&self, file: File, bytes: Range<u64>) -> Result<Bytes, Unreadable> {
+        let mut part = vec![0; bytes.end.min(file.bytes).saturating_sub(bytes.start) as usize];
+        let was_held = self.held.lock().contains(&file);
+        let opened = fs::File::open(self.path.join(file.to_string()));
+        match opened.and_then(|it| it.read_exact_at(&mut part, bytes.start)).map_err(|it| it.kind())
+        {
+            Ok(()) => Ok(part.into()),
+            Err(io::ErrorKind::UnexpectedEof) => Err(Unreadable::Damaged(file)),
+            Err(io::ErrorKind::NotFound) if was_held => Err(Unreadable::Damaged(file)),
+            Err(_) => Err(Unreadable::Absent(file)),
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! What every server does: it copies the files that the manifest names, checks them, and deletes the rest.
+
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    io,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use tailbound_history::{Change, File, Manifest, Totals};
+use tokio::time::{sleep, timeout};
+
+use crate::{Cluster, Historian, RETRY, peers::Peer};
+
+/// A copy is held in memory until it is synced, in batches of about this size.
+const BATCH_BYTES: u64 = 32 << 20;
+const BATCH_FILES: usize = 256;
+/// A full history of the default size is read through about once a day.
+const SCRUBBED_BYTES_PER_SECOND: u64 = 100 << 10;
+/// A server whose manifest stands still looks for damaged files this often.
+const IDLE: Duration = Duration::from_secs(1);
+/// A restore after a crash of every server lacks at most this much of the history.
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+
+impl<C: Cluster> Historian<C> {
+    /// Runs for as long as the server does, once the cluster's version lets it.
+    pub async fn follow(self: &Arc<Self>) -> Infallible {
+        let found = self.folder.held();
+        while self.fence().await.is_err() {
+            sleep(RETRY).await;
+        }
+        // They may be of another epoch, whose numbers mean nothing here. No draft that counted on them can commit now.
+        let manifest = self.pin();
+        let strays = Vec::from_iter(found.difference(&manifest.files().collect()).copied());
+        *self.totals.lock() = Totals::after(&manifest);
+        drop(manifest);
+        self.aside(move |this| {
+            // The saved copy may name some of them.
+            let manifest = this.pin();
+            if !manifest.awaits_import() && this.folder.save(&manifest).is_ok() {
+                *this.saved.lock() = Some(manifest);
+            }
+            this.folder.remove(&strays);
+        })
+        .await;
+        tokio::select! {
+            never = self.keep_copying() => never,
+            never = self.keep_totals() => never,
+            never = self.keep_saving() => never,
+            never = async { self.arrive().await; self.keep_scrubbing().await } => never,
+        }
+    }
+
+    /// Has the leader commit [`Change::fence`], and returns once this server has applied that.
+    async fn fence(&self) -> io::Result<()> {
+        match self.cluster.leader().ok_or(io::ErrorKind::NotFound)? {
+            (leader, term) if leader == self.name => {
+                self.cluster.propose(term, &Change::fence()).await?
+            }
+            (leader, _) => Peer::new(leader).fence(&self.cluster).await?,
+        }
+        self.cluster.catch_up().await
+    }
+
+    async fn keep_totals(self: &Arc<Self>) -> Infallible {
+        let mut changes = self.cluster.manifest();
+        loop {
+            changes.mark_unchanged();
+            let added =
+                self.aside(|this| this.totals.lock().follow(&this.pin(), &this.folder)).await;
+            drop(timeout(if added.is_ok() { IDLE } else { RETRY }, changes.changed()).await);
+        }
+    }
+
+    async fn keep_saving(self: &Arc<Self>) -> Infallible {
+        loop {
+            self.save().await;
+            sleep(SAVE_INTERVAL).await;
+        }
+    }
+
+    /// Keeps a copy of the manifest for a restore, if this server has its files. Call it before the server stops.
+    pub async fn save(self: &Arc<Self>) {
+        // The newest files may be on their way.
+        let (manifest, is_whole) = (self.pin(), self.is_whole());
+        let are_here = async {
+            while manifest.wanted(&self.folder.held()).next().is_some() {
+                sleep(RETRY / 10).await;
+            }
+        };
+        if !is_whole || manifest.awaits_import() || timeout(IDLE, are_here).await.is_err() {
+            return;
+        }
+        self.aside(move |this| {
+            let mut saved = this.saved.lock();
+            if saved.as_ref() != Some(&manifest) && this.folder.save(&manifest).is_ok() {
+                *saved = Some(manifest);
+                this.remove_imported();
+            }
+        })
+        .await;
+    }
+
+    /// Its disk may be empty, old or damaged, and nothing but reading it all would tell.
+    async fn arrive(self: &Arc<Self>) {
+        for file in self.folder.held() {
+            while self.aside(move |this| this.folder.load(file)).await.is_err() {
+                sleep(RETRY).await;
+            }
+        }
+        // Later files reach a majority without counting on an earlier start of this server.
+        let mut needed = BTreeSet::from_iter(self.pin().files());
+        while !needed.is_empty() {
+            sleep(RETRY / 10).await;
+            needed =
+                self.pin().wanted(&self.folder.held()).filter(|it| needed.contains(it)).collect();
+        }
+        self.is_whole.send_replace(true);
+    }
+
+    async fn keep_scrubbing(self: &Arc<Self>) -> Infallible {
+        loop {
+            sleep(IDLE).await;
+            for file in self.folder.held() {
+                sleep(Duration::from_millis(1000 * file.room() / SCRUBBED_BYTES_PER_SECOND)).await;
+                drop(self.aside(move |this| this.folder.load(file)).await);
+            }
+        }
+    }
+
+    async fn keep_copying(self: &Arc<Self>) -> Infallible {
+        let (mut changes, mut peers) = (self.cluster.manifest(), Vec::<Peer>::new());
+        loop {
+            changes.mark_unchanged();
+            let wanted = self.aside(Self::delete_garbage).await;
+            if wanted.is_empty() {
+                drop(timeout(IDLE, changes.changed()).await);
+                continue;
+            }
+            self.update(&mut peers);
+            // Files that no peer in reach has must not hold up the rest.
+            let mut has_copied = false;
+            for batch in batches(&wanted) {
+                has_copied |= self.copy(batch, &mut peers).await;
+                if has_copied && changes.has_changed().unwrap_or(false) {
+                    break;
+                }
+            }
+            if !has_copied {
+                sleep(RETRY).await;
+            }
+        }
+    }
+
+    /// Makes `peers` the other members.
+    pub(crate) fn update(&self, peers: &mut Vec<Peer>) {
+        let mut members = self.cluster.members();
+        peers.retain(|peer| members.contains(&peer.name));
+        members.retain(|name| *name != self.name && peers.iter().all(|peer| peer.name != *name));
+        peers.extend(members.into_iter().map(Peer::new));
+    }
+
+    /// Returns the files that it lacks.
+    fn delete_garbage(&self) -> Vec<File> {
+        let (manifest, held) = (self.pin(), self.folder.held());
+        let mut pinned = self.pinned.lock();
+        pinned.retain(|it| it.strong_count() > 0);
+        let pinned_now = Vec::from_iter(pinned.iter().filter_map(Weak::upgrade));
+        drop(pinned);
+        let in_use = BTreeSet::from_iter(pinned_now.iter().flat_map(|it| Manifest::files(it)));
+        let mut garbage = manifest.garbage(&held);
+        garbage.retain(|file| !in_use.contains(file));
+        self.folder.remove(&garbage);
+        manifest.wanted(&held).collect()
+    }
+
+    /// Returns whether it stored any. A peer that fails goes last.
+    async fn copy(self: &Arc<Self>, batch: &[File], peers: &mut [Peer]) -> bool {
+        let held = self.folder.held();
+        let mut lacking = Vec::from_iter(batch.iter().copied().filter(|file| !held.contains(file)));
+        for _ in 0..peers.len() {
+            match peers[0].fetch(&self.cluster, &lacking).await {
+                Ok(copies) => {
+                    lacking.retain(|file| copies.iter().all(|(copied, _)| copied != file));
+                    if self.aside(move |this| this.folder.store(&copies)).await.is_err() {
+                        return false;
+                    }
+                }
+                Err(error) => {
+                    tracing::debug!("cannot copy history from {}: {error}", peers[0].name)
+                }
+            }
+            if lacking.is_empty() {
+                break;
+            }
+            peers.rotate_left(1);
+        }
+        lacking.len() < batch.len()
+    }
+}
+
+pub(crate) fn batches(mut files: &[File]) -> impl Iterator<Item = &[File]> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let fits = |file: &&File| {
+            bytes += file.bytes;
+            bytes - file.bytes < BATCH_BYTES
+        };
+        let count = files.iter().take(BATCH_FILES).take_while(fits).count();
+        files.split_off(..count).filter(|batch| !batch.is_empty())
+    })
+}
