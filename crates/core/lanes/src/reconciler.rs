@@ -24,4 +24,9 @@ impl Reconciler {
         let mut draft = begin_draft(self.tenure, outlook);
         self.planner.reconcile(&mut draft, &outlook.fleet(), outlook.now())
     }
+
+    /// Whether a job that the search has just named should go ahead of those that need only routine steps.
+    pub fn is_pressing(&self, job: JobId) -> bool {
+        self.planner.is_pressing(job)
+    }
 }

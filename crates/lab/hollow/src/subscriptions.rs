@@ -12,13 +12,13 @@ use std::{
 
 use parking_lot::Mutex;
 use tailbound_directory::{Directory, Update, Wants};
-use tailbound_hierarchy::Simulated;
+use tailbound_hierarchy::{Simulated, called};
 use tailbound_model::{JobId, JobKey, Mono, WINDOW};
 use tailbound_routing::RouterReport;
 use tailbound_transport::clock;
 use tailbound_wire::{CallCounts, Caller, CallerId, Reach};
 
-use crate::traffic::{Catalogue, Traffic};
+use crate::traffic::{Catalogue, Served, Traffic};
 
 /// Each host prints a line when this job's number of endpoints changes.
 pub const TIMED_JOB: &str = "timed-callee";
@@ -67,6 +67,15 @@ impl Subscriptions {
             report.calls.services.insert(*job, caller.into());
         }
         report
+    }
+
+    /// A host's calls to those of the `jobs` that are listed.
+    pub fn calls(&self, jobs: &BTreeSet<JobKey>) -> Vec<Served> {
+        let state = self.state.lock();
+        let listed = jobs.iter().filter_map(|job| state.calls.get(job));
+        listed
+            .map(|(job, it)| Served { job: called(*job), index: 0, traffic: Some(it.clone()) })
+            .collect()
     }
 
     pub fn want(&self, jobs: BTreeSet<JobKey>) {

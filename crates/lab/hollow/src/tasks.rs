@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tailbound_hierarchy::{JobWindow, RouteReport, TaskUse};
+use tailbound_hierarchy::{RouteReport, TaskUse};
 use tailbound_model::{
     Class, HostName, Incarnation, JobId, JobKey, Memory, Millicores, Mono, Origin, Point, Profile,
     Resources, TaskId, Version,
@@ -16,7 +16,7 @@ use tailbound_wire::{
     Strays, Tail, TaskAssignment, TaskStatus, TestEnd, TestResult, Work,
 };
 
-use super::traffic::{Catalogue, TAIL, Traffic};
+use super::traffic::{Catalogue, Served, TAIL, Traffic};
 
 /// The share of its reservation that a service uses.
 const BUSY: f64 = 0.85;
@@ -250,7 +250,7 @@ impl Tasks {
     }
 
     /// The measurements of the window that began at `start`, over the tasks that ran all through it.
-    pub fn measure(&mut self, second: u64, start: Mono) -> (Digest, Vec<JobWindow>) {
+    pub fn measure(&mut self, second: u64, start: Mono) -> (Digest, Vec<Served>) {
         while self.versions.get(1).is_some_and(|(arrived, _)| *arrived <= start) {
             self.versions.pop_front();
         }
@@ -260,7 +260,7 @@ impl Tasks {
             self.incarnation,
             held.map(|(_, version)| *version).unwrap_or_default(),
         );
-        let (mut sketches, mut batch) = (Vec::new(), BTreeMap::<JobId, (Millicores, f32)>::new());
+        let (mut served, mut batch) = (Vec::new(), BTreeMap::<JobId, (Millicores, f32)>::new());
         for (&id, task) in &self.tasks {
             let Some(task) = task.as_ref().filter(|task| task.started <= start) else { continue };
             digest.memory_used += task.memory;
@@ -270,11 +270,9 @@ impl Tasks {
                 continue;
             }
             digest.committed_cpu += task.cpu;
-            let Some(traffic) = &task.traffic else {
-                sketches.push(JobWindow::of_spans(task.job, second, Default::default()));
-                continue;
-            };
-            let sketch = traffic.window(task.index, second).clone();
+            served.push(Served { job: task.job, index: task.index, traffic: task.traffic.clone() });
+            let Some(traffic) = &task.traffic else { continue };
+            let sketch = traffic.window(task.index, second);
             let requests = sketch.count() as u32;
             digest.residents.push(Resident {
                 task: id,
@@ -294,7 +292,6 @@ impl Tasks {
                 waits_for_disk: false,
                 totals: None,
             });
-            sketches.push(JobWindow::of_spans(task.job, second, sketch));
         }
         let wanted: Millicores = batch.values().map(|(cpu, _)| *cpu).sum();
         digest.best_effort_cpu = wanted.min(self.capacity.cpu - digest.committed_cpu);
@@ -304,7 +301,7 @@ impl Tasks {
             .collect();
         digest.batch.sort_by_key(|job| std::cmp::Reverse(job.cpu));
         digest.batch.truncate(BATCH_JOBS_NAMED);
-        (digest, sketches)
+        (digest, served)
     }
 }
 
@@ -355,7 +352,7 @@ mod tests {
     }
 
     fn idle_host() -> Tasks {
-        Tasks::new("h".parse().unwrap(), Incarnation(1), super::super::CAPACITY, Arc::default())
+        Tasks::new("h".parse().unwrap(), Incarnation(1), crate::host::CAPACITY, Arc::default())
     }
 
     #[test]

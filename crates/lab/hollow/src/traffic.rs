@@ -68,6 +68,32 @@ impl Traffic {
     }
 }
 
+/// One measured task, or one job that a host calls.
+#[derive(Clone, Debug)]
+pub(super) struct Served {
+    pub job: JobId,
+    pub index: u32,
+    /// `None` if it has no promise, and so no requests.
+    pub traffic: Option<Arc<Traffic>>,
+}
+
+impl Served {
+    pub fn window(&self, second: u64) -> Summary {
+        self.traffic.as_ref().map(|it| it.window(self.index, second).clone()).unwrap_or_default()
+    }
+
+    /// Tells one [`Traffic`] from another, for as long as both are held.
+    pub fn source(&self) -> (JobId, usize) {
+        (self.job, self.traffic.as_ref().map_or(0, |it| Arc::as_ptr(it).addr()))
+    }
+}
+
+impl PartialEq for Served {
+    fn eq(&self, other: &Self) -> bool {
+        (self.source(), self.index) == (other.source(), other.index)
+    }
+}
+
 /// Shares each service's [`Traffic`] among the hosts of one process.
 #[derive(Debug, Default)]
 pub(super) struct Catalogue(Mutex<HashMap<(JobId, u32), Weak<Traffic>>>);

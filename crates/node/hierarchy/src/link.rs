@@ -66,6 +66,17 @@ impl<T> Outlet<T> {
         *self.queue.lock() = (Vec::new(), 0);
     }
 
+    /// Waits for a message, and takes all that are waiting.
+    pub async fn take(&self) -> Vec<T> {
+        loop {
+            let (batch, _) = mem::take(&mut *self.queue.lock());
+            if !batch.is_empty() {
+                return batch;
+            }
+            self.filled.notified().await;
+        }
+    }
+
     /// Writes what `queue` makes of messages as they come, and pauses for `linger` after each batch.
     pub async fn drain(
         &self,
@@ -74,12 +85,7 @@ impl<T> Outlet<T> {
         queue: impl Fn(&mut Sender, T) -> io::Result<()>,
     ) -> Broken {
         loop {
-            let (batch, _) = mem::take(&mut *self.queue.lock());
-            if batch.is_empty() {
-                self.filled.notified().await;
-                continue;
-            }
-            for message in batch {
+            for message in self.take().await {
                 queue(sender, message)?;
                 if sender.queued_bytes() >= WRITE_BYTES {
                     sender.flush().await?;

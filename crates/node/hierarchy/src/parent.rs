@@ -224,10 +224,11 @@ impl Parents {
             };
             let now = clock::now();
             match outcome {
-                Ok(parent)
-                    if present.is_none_or(|it| parent.attachment.is_better(now, &it.lock())) =>
-                {
-                    return parent;
+                Ok(parent) => {
+                    let Some(present) = present else { return parent };
+                    if let Some(parent) = self.keep_spare(parent, present).await {
+                        return parent;
+                    }
                 }
                 Err(error) if present.is_none() && now.since(began) >= warn_after => {
                     warn_after = 2 * now.since(began);
@@ -237,8 +238,28 @@ impl Parents {
                         self.role.as_str()
                     );
                 }
-                Ok(_) | Err(_) => {}
+                Err(_) => {}
             }
+        }
+    }
+
+    /// Gives `spare` once it is better than the `present` parent. While that is silent and may be only slow, the node listens to
+    /// both and dials no more: a paused parent's kernel accepts each dial, which would double the pause before the next.
+    async fn keep_spare(&self, mut spare: Parent, present: &Mutex<Attachment>) -> Option<Parent> {
+        let certified = (spare.connection.peer.clone(), spare.connection.generation);
+        loop {
+            let (now, present) = (clock::now(), *present.lock());
+            if spare.attachment.is_better(now, &present) {
+                return Some(spare);
+            } else if present.quality(now) > Quality::Silent {
+                return None;
+            }
+            let next = self.next(&mut spare.connection.receiver, &certified);
+            let down = timeout(spare.attachment.deadline().since(now), next).await.ok()?.ok()?;
+            spare.attachment.handle_down(clock::now(), &down);
+            // Its first pulse is old by now.
+            spare.greeting.retain(|it| !matches!(it, Down::Pulse(_)));
+            spare.greeting.extend(matches!(down, Down::Revoked(_)).then_some(down));
         }
     }
 

@@ -60,7 +60,7 @@ pub struct UplinkStats {
 #[derive(Clone, Debug)]
 pub struct Uplink {
     shared: Arc<Shared>,
-    _task: Arc<AbortOnDropHandle<()>>,
+    _task: Option<Arc<AbortOnDropHandle<()>>>,
 }
 
 #[derive(Debug)]
@@ -112,38 +112,10 @@ impl Uplink {
         hello: Hello,
         simulated: Option<Arc<dyn Simulated>>,
     ) -> (Self, mpsc::Receiver<Asked>) {
-        let (logs, requests) = mpsc::channel(MAX_QUESTIONS);
-        let (host, incarnation) = (hello.host.clone(), hello.incarnation);
-        let mut feed = HostFeed::new(hello, read_clocks().1);
-        feed.set_relays(relays.len());
-        if simulated.is_some() {
-            feed.keep_few();
-        }
+        let incarnation = hello.incarnation;
         let source = simulated.as_ref().and_then(|it| it.source());
-        let shared = Arc::new(Shared {
-            identity: identity.clone(),
-            opener: Opener::new(identity.clone(), &host, incarnation).expect("a loaded key signs"),
-            host,
-            incarnation,
-            state: Mutex::new(State {
-                feed,
-                lease: Lease::default(),
-                answers: Vec::new(),
-                incoming: Incoming::default(),
-                listings: Follower::default(),
-                received: None,
-                owes_key: true,
-                heard: Mono(0),
-                attachments: 0,
-            }),
-            changed: Notify::new(),
-            assignments: watch::Sender::new(None),
-            refusal: watch::Sender::new(None),
-            dismissed: CancellationToken::new(),
-            floors: broadcast::Sender::new(MAX_FLOOR_ORDERS),
-            logs,
-            simulated,
-        });
+        let (shared, requests) = Shared::new(identity.clone(), hello, simulated);
+        shared.state.lock().feed.set_relays(relays.len());
         let mut parents = Parents::new(identity.clone(), relays, Role::Relay, HOST_PATIENCE);
         parents.source = source;
         let session = shared.clone();
@@ -170,10 +142,25 @@ impl Uplink {
             session.assignments.send_replace(Some(Arc::new(nothing)));
             session.refuse(advice);
         }));
-        (Self { shared, _task: Arc::new(AbortOnDropHandle::new(task)) }, requests)
+        (Self { shared, _task: Some(Arc::new(AbortOnDropHandle::new(task))) }, requests)
     }
 
-    /// The same for a gateway. It never says what is [`Self::alive`], so the ledger is not told of it.
+    /// One for a simulated host with no connection, whose owner [polls](Self::poll) it. It answers no question.
+    pub fn detached(identity: Identity, hello: Hello) -> Self {
+        Self { shared: Shared::new(identity, hello, None).0, _task: None }
+    }
+
+    /// Gives a [detached](Self::detached) uplink a message from its relay.
+    pub fn handle_down(&self, down: Down) {
+        self.shared.handle_down(down);
+    }
+
+    /// What a [detached](Self::detached) uplink has for its relay.
+    pub fn poll(&self) -> Vec<Up> {
+        self.shared.due(clock::now(), &mut self.shared.state.lock())
+    }
+
+    /// As [`Self::start`], for a gateway. It never says what is [`Self::alive`], so the ledger is not told of it.
     pub fn start_for_gateway(identity: Identity, relays: Vec<String>) -> anyhow::Result<Self> {
         let hello = Hello {
             host: identity.name().of_gateway()?,
@@ -362,6 +349,63 @@ impl Uplink {
 }
 
 impl Shared {
+    fn new(
+        identity: Identity,
+        hello: Hello,
+        simulated: Option<Arc<dyn Simulated>>,
+    ) -> (Arc<Self>, mpsc::Receiver<Asked>) {
+        let (logs, requests) = mpsc::channel(MAX_QUESTIONS);
+        let (host, incarnation) = (hello.host.clone(), hello.incarnation);
+        let mut feed = HostFeed::new(hello, read_clocks().1);
+        if simulated.is_some() {
+            feed.keep_few();
+        }
+        let shared = Arc::new(Self {
+            identity: identity.clone(),
+            opener: Opener::new(identity.clone(), &host, incarnation).expect("a loaded key signs"),
+            host,
+            incarnation,
+            state: Mutex::new(State {
+                feed,
+                lease: Lease::default(),
+                answers: Vec::new(),
+                incoming: Incoming::default(),
+                listings: Follower::default(),
+                received: None,
+                owes_key: true,
+                heard: Mono(0),
+                attachments: 0,
+            }),
+            changed: Notify::new(),
+            assignments: watch::Sender::new(None),
+            refusal: watch::Sender::new(None),
+            dismissed: CancellationToken::new(),
+            floors: broadcast::Sender::new(MAX_FLOOR_ORDERS),
+            logs,
+            simulated,
+        });
+        (shared, requests)
+    }
+
+    /// What should go to the relay now.
+    fn due(&self, now: Mono, state: &mut State) -> Vec<Up> {
+        // It goes first, so that its answer is back before any other.
+        let challenge = state.lease.poll(now, rand::random).map(FromHost::Challenge);
+        let wrap = |message| Up::Host(self.host.clone(), self.incarnation, message);
+        let mut due = Vec::from_iter(challenge.map(wrap));
+        if std::mem::take(&mut state.owes_key) && !self.host.is_gateway() {
+            due.push(wrap(FromHost::Key(self.opener.signed_key())));
+        }
+        due.extend(state.feed.poll(now));
+        // After the feed's word on what it holds, which is only heeded once a transfer has ended.
+        due.extend(state.received.take().map(FromHost::Received).map(wrap));
+        due.extend(state.listings.poll(now).map(Up::Wants));
+        let wants = self.simulated.as_ref().and_then(|it| it.poll_wants(now, state.attachments));
+        due.extend(wants.map(Up::Wants));
+        due.append(&mut state.answers);
+        due
+    }
+
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let result = change(&mut self.state.lock());
         self.changed.notify_one();
@@ -481,22 +525,7 @@ impl Session for Arc<Shared> {
                     tracing::warn!("no server answers through the relay at {relay}; leaving it");
                     return Err(io::Error::other("no server answers through it"));
                 }
-                // It goes first, so that its answer is back before any other.
-                let challenge = state.lease.poll(now, rand::random).map(FromHost::Challenge);
-                let wrap = |message| Up::Host(self.host.clone(), self.incarnation, message);
-                let mut due = Vec::from_iter(challenge.map(wrap));
-                if std::mem::take(&mut state.owes_key) && !self.host.is_gateway() {
-                    due.push(wrap(FromHost::Key(self.opener.signed_key())));
-                }
-                due.extend(state.feed.poll(now));
-                // After the feed's word on what it holds, which is only heeded once a transfer has ended.
-                due.extend(state.received.take().map(FromHost::Received).map(wrap));
-                due.extend(state.listings.poll(now).map(Up::Wants));
-                let wants =
-                    self.simulated.as_ref().and_then(|it| it.poll_wants(now, state.attachments));
-                due.extend(wants.map(Up::Wants));
-                due.append(&mut state.answers);
-                due
+                self.due(now, &mut state)
             };
             due.into_iter().try_for_each(|up| sender.queue(&up))?;
             if sender.queued_bytes() > 0 {

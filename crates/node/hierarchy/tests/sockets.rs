@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tailbound_feed::{Channel, Down, FromHost, Opening, Up};
+use tailbound_feed::{Beacon, Channel, Down, FromHost, Load, Opening, Up};
 use tailbound_hierarchy::{
     Answer, AskError, Asked, Hub, HubEvents, JobWindow, LogChunk, LogQuery, Member, Question,
     Request, Uplink,
@@ -450,6 +450,43 @@ async fn a_host_dials_relays_that_hang_up_on_it_ever_more_rarely() {
         listener.accept().await.unwrap();
     }
     assert!(began.elapsed() > Duration::from_secs(4));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_whose_busy_relay_falls_silent_moves_to_the_first_other_that_answers() {
+    let authority = TestAuthority::default();
+    let relay = authority.identity(Role::Relay, "relay");
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &relay, Relay::CALLERS).unwrap();
+    let relays = vec![listener.local_addr().to_string(); 2];
+    let _host = Uplink::start(authority.identity(Role::Agent, "host"), relays, hello("host"));
+    let pulse = async |to: &mut tailbound_transport::Sender| {
+        let beacon = Beacon {
+            name: "server".parse().unwrap(),
+            replica: Incarnation(1),
+            sent: clock::now(),
+            wall: clock::wall(),
+            timing: Default::default(),
+            leading: true,
+            servers: 1,
+            progress: Default::default(),
+        };
+        to.send(&Down::Load(Load { limit: Some(0.5), ..Load::default() })).await?;
+        to.send(&Down::Pulse(vec![beacon])).await
+    };
+    let mut silent = listener.accept().await;
+    pulse(&mut silent.sender).await.unwrap();
+
+    let (mut sender, mut receiver) = listener.accept().await.split();
+    receiver.recv::<Opening>().await.unwrap();
+    let pulses = async {
+        while pulse(&mut sender).await.is_ok() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        first = receiver.recv::<Up>() => drop(first.expect("the host hung up")),
+        () = pulses => panic!("the host hung up"),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

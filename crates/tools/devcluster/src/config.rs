@@ -23,6 +23,8 @@ pub struct Config {
     pub host_cpus: Vec<String>,
     /// Simulated hosts, 5,000 to a process. The processes are `hollow`, `hollow-b` and so on.
     pub hollow: usize,
+    /// If any, the hollow hosts share so many processes, each of which is its hosts' top relay too.
+    pub synthetic_relays: usize,
     /// More flags for every agent.
     pub agent_args: Vec<String>,
     /// Changes to single nodes, by name.
@@ -57,6 +59,7 @@ impl Config {
             gateways: 0,
             host_cpus: Vec::new(),
             hollow: 0,
+            synthetic_relays: 0,
             agent_args: Vec::new(),
             nodes: BTreeMap::new(),
         }

@@ -16,7 +16,7 @@ const MAX_SERVERS: usize = 7;
 const MAX_PROCESSES: usize = 500;
 /// Each has a connection of its own, and a process may open only so many files.
 const HOLLOW_PER_PROCESS: usize = 5_000;
-const MAX_HOLLOW: usize = 100_000;
+const MAX_HOLLOW: usize = 130_000;
 
 /// What the names of hollow hosts start with.
 pub(crate) const HOLLOW: &str = "hollow";
@@ -24,6 +24,11 @@ pub(crate) const HOLLOW: &str = "hollow";
 /// Outside the node's own folder, so that a node whose folder was emptied can rejoin.
 pub(crate) fn join_token_file(dir: &Path, node: &str) -> PathBuf {
     dir.join("join-tokens").join(node)
+}
+
+/// For a process of hollow hosts that is their top relay too.
+pub(crate) fn relay_token_file(dir: &Path, node: &str) -> PathBuf {
+    join_token_file(dir, node).with_extension("relay")
 }
 
 pub(crate) fn check(config: &Config) -> Result<()> {
@@ -41,6 +46,7 @@ pub(crate) fn check(config: &Config) -> Result<()> {
     );
     ensure!(config.gateways <= MAX_PROCESSES, "--gateways must be at most {MAX_PROCESSES}");
     ensure!(config.hollow <= MAX_HOLLOW, "--hollow must be at most {MAX_HOLLOW}");
+    ensure!(config.synthetic_relays <= 26, "there are at most 26 synthetic relays");
     host_cpus(config).map(drop)
 }
 
@@ -70,7 +76,7 @@ pub(crate) fn nodes(config: &Config, dir: &Path, ports: &mut Ports) -> Result<Ve
         nodes.push(Node { api: Some(api_url(&api)), metrics, ..node });
     }
 
-    let mut upstream = ("--server", list(feeds));
+    let mut upstream = ("--server", list(&feeds));
     for level in [names("top-relay", config.top_relays), names("relay", config.relays)] {
         let listens = layout.addresses(&level, "listen")?;
         for (name, listen) in level.iter().zip(&listens) {
@@ -99,11 +105,22 @@ pub(crate) fn nodes(config: &Config, dir: &Path, ports: &mut Ports) -> Result<Ve
             vec![("--relays", relays.clone()), ("--cpus", cpus), ("--advertise", advertise)];
         nodes.push(layout.node_with_metrics(name, Role::Agent, flags)?);
     }
-    for (before, letter) in (0..config.hollow).step_by(HOLLOW_PER_PROCESS).zip('a'..='z') {
+    let each = match config.synthetic_relays {
+        0 => HOLLOW_PER_PROCESS,
+        relays => config.hollow.div_ceil(relays).max(1),
+    };
+    for (before, letter) in (0..config.hollow).step_by(each).zip('a'..='z') {
         let name = if before == 0 { HOLLOW.to_owned() } else { format!("{HOLLOW}-{letter}") };
-        let hosts = HOLLOW_PER_PROCESS.min(config.hollow - before).to_string();
+        let hosts = each.min(config.hollow - before).to_string();
         let first = (before + 1).to_string();
-        let flags = vec![("--relays", relays.clone()), ("--hosts", hosts), ("--first", first)];
+        let mut flags = match config.synthetic_relays {
+            0 => vec![("--relays", relays.clone())],
+            _ => vec![
+                ("--servers", list(&feeds)),
+                ("--relay-token-file", text(&relay_token_file(dir, &name))?),
+            ],
+        };
+        flags.extend([("--hosts", hosts), ("--first", first)]);
         nodes.push(layout.node(&name, Role::Hollow, flags)?);
     }
     Ok(nodes)

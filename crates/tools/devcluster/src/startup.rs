@@ -16,7 +16,7 @@ use tailbound_transport::write_private;
 
 use crate::{
     Cluster, Config, Node, Role,
-    layout::{HOLLOW, join_token_file},
+    layout::{HOLLOW, join_token_file, relay_token_file},
     process,
 };
 
@@ -67,7 +67,12 @@ pub(crate) async fn start_nodes(cluster: &mut Cluster, config: &Config) -> Resul
     }
     let issue_all = async || {
         for node in &nodes {
-            issue_join_token(&client, &dir, node).await?;
+            issue_join_token(&client, (node.role, &node.name), &join_token_file(&dir, &node.name))
+                .await?;
+            if node.role == Role::Hollow && config.synthetic_relays > 0 {
+                let file = relay_token_file(&dir, &node.name);
+                issue_join_token(&client, (Role::Relay, &node.name), &file).await?;
+            }
         }
         Ok(())
     };
@@ -135,17 +140,17 @@ async fn start_relays(cluster: &mut Cluster, client: &Client, config: &Config) -
     Ok(())
 }
 
-async fn issue_join_token(client: &Client, dir: &Path, node: &Node) -> Result<()> {
-    let (role, name) = match node.role {
-        Role::Server => (NodeRole::Server, node.name.clone()),
-        Role::Relay => (NodeRole::Relay, node.name.clone()),
-        Role::Agent => (NodeRole::Agent, node.name.clone()),
-        Role::Gateway => (NodeRole::Gateway, node.name.clone()),
+async fn issue_join_token(client: &Client, (kind, name): (Role, &str), file: &Path) -> Result<()> {
+    let (role, name) = match kind {
+        Role::Server => (NodeRole::Server, name.into()),
+        Role::Relay => (NodeRole::Relay, name.into()),
+        Role::Agent => (NodeRole::Agent, name.into()),
+        Role::Gateway => (NodeRole::Gateway, name.into()),
         Role::Hollow => (NodeRole::Agent, format!("{HOLLOW}-*")),
     };
     // All of a local cluster's jobs are one person's.
     let (key, value) = tailbound_wire::SECRETS_WITHOUT_ROOT;
-    let permit = (node.role == Role::Agent && !rustix::process::geteuid().is_root())
+    let permit = (kind == Role::Agent && !rustix::process::geteuid().is_root())
         .then(|| (key.into(), value.into()));
     let ttl_seconds = Some(JOIN_TOKEN_LIFE.as_secs());
     let issued = client
@@ -156,9 +161,8 @@ async fn issue_join_token(client: &Client, dir: &Path, node: &Node) -> Result<()
             ttl_seconds,
         })
         .await?;
-    let file = join_token_file(dir, &node.name);
     fs::create_dir_all(file.parent().expect("it is in a folder"))?;
-    Ok(write_private(&file, issued.token.as_bytes())?)
+    Ok(write_private(file, issued.token.as_bytes())?)
 }
 
 async fn servers_vote(client: &Client, servers: usize) -> Result<()> {

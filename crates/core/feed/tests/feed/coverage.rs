@@ -129,7 +129,7 @@ fn a_long_window_that_has_just_ended_or_is_still_open_counts_its_missing_seconds
     for (to, share) in [(now, 0.8), (now + 1, 0.6), (now + 3, 0.2)] {
         let windows = fleet.latency(JOB, to - 5..to, 5);
         let counted = windows[0].sketch.count() as f64 / (10 * PER_HOST) as f64;
-        assert!(counted == share && windows[0].coverage <= share, "{windows:?}");
+        assert_eq!((windows[0].coverage, counted), (share, share));
     }
 }
 

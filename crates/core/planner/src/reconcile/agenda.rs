@@ -152,6 +152,10 @@ impl Agenda {
         )
     }
 
+    pub(super) fn is_pressing(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|entry| entry.is_edited || entry.shortage.is_some())
+    }
+
     pub(super) fn note_visit(&mut self, job: JobId, now: Mono, pace: Pace, changes: usize) {
         if let Some(entry) = self.jobs.get_mut(&job) {
             entry.visited = now;

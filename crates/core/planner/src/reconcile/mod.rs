@@ -104,6 +104,11 @@ impl Planner {
         needy
     }
 
+    /// Whether a job that [`Planner::reconcile`] has just named lacks replicas, or has been changed by a user.
+    pub fn is_pressing(&self, job: JobId) -> bool {
+        self.agenda.is_pressing(job)
+    }
+
     /// Adds what one service or schedule needs to `draft`, and returns the number of changes.
     pub fn visit(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono, id: JobId) -> usize {
         self.attend(draft, fleet, now, id).0

@@ -11,7 +11,7 @@ use tailbound_devcluster::{Cluster, Role};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// How long a node stays down.
-const OUTAGE: Duration = Duration::from_secs(10);
+pub(super) const OUTAGE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
@@ -42,10 +42,11 @@ impl Fault {
     }
 }
 
-/// Spreads the faults evenly over `length`, and shows the one in force in `current`.
+/// Spreads the faults evenly over `length`, and shows the one in force in `current`. A synthetic relay would
+/// take its hosts with it, so such a cell `spares_relays`.
 pub(super) async fn inject(
     cluster: &RefCell<Cluster>,
-    length: Duration,
+    (length, spares_relays): (Duration, bool),
     current: &Cell<Option<Fault>>,
 ) -> Result<()> {
     let (began, client) = (Instant::now(), cluster.borrow().client().clone());
@@ -53,7 +54,9 @@ pub(super) async fn inject(
         .filter(|node| node.role == Role::Relay)
         .map(|node| node.name.clone())
         .collect();
-    for (turn, fault) in (1..).zip(SCHEDULE) {
+    for (turn, fault) in
+        (1..).zip(SCHEDULE).filter(|it| !spares_relays || it.1 == Fault::KillLeader)
+    {
         sleep_until(began + length * turn / (SCHEDULE.len() as u32 + 1)).await;
         // Top relays are listed first.
         let victim = match fault {

@@ -1,6 +1,6 @@
 //! The local cluster of hollow hosts that a benchmark runs on.
 
-use std::path::PathBuf;
+use std::{num::NonZeroUsize, path::PathBuf};
 
 use anyhow::Result;
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -38,6 +38,9 @@ pub(super) struct FleetArgs {
     /// Relays between those and the servers
     #[arg(long, default_value_t = 2)]
     top_relays: usize,
+    /// Put this many synthetic top relays in place of the relays and the hosts' connections, to load the servers alone
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["relays", "top_relays"])]
+    pub synthetic_relays: Option<NonZeroUsize>,
     /// Keep this many CPUs for the servers and their clients [default: all nodes share all]
     #[arg(long, value_name = "COUNT")]
     server_cpus: Option<usize>,
@@ -60,10 +63,14 @@ impl FleetArgs {
     /// Gives each server more flags.
     pub async fn start_with(&self, server_args: &[String]) -> Result<Cluster> {
         let program = self.program.clone().map_or_else(std::env::current_exe, Ok)?;
-        let (relays, top_relays, dir) = (self.relays, self.top_relays, self.dir.clone());
+        let (synthetic_relays, dir) =
+            (self.synthetic_relays.map_or(0, NonZeroUsize::get), self.dir.clone());
+        let (relays, top_relays) =
+            if synthetic_relays > 0 { (1, 0) } else { (self.relays, self.top_relays) };
         let mut config = Config {
             relays,
             top_relays,
+            synthetic_relays,
             dir,
             hosts: 0,
             hollow: self.size.hosts,

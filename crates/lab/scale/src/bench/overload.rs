@@ -1,12 +1,14 @@
 //! `lab scale overload`: a full cell must come back by itself from an event that swamps it.
 
 use std::{
+    cell::RefCell,
     fs,
     ops::Range,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tailbound_devcluster::{Cluster, Node, Role};
@@ -16,6 +18,7 @@ use tokio::{sync::oneshot, time::sleep};
 
 use super::{
     Findings,
+    faults::OUTAGE,
     findings::round,
     fleet::FleetArgs,
     hosts::Servers,
@@ -32,12 +35,18 @@ const QUOTA_PERIOD: Duration = Duration::from_millis(100);
 const CALM: Duration = Duration::from_secs(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum Event {
     /// Every relay is down, and then all hosts connect at once
     Reconnect,
     /// Servers and relays get a tenth of their CPU time
     Starve,
+    /// A follower is down for 10 s
+    Outage,
+    /// The leader is down for 10 s
+    Failover,
+    /// A follower is down for 10 s and loses its latency history, all of which is then checked
+    Wipe,
 }
 
 /// The flags of `lab scale overload`.
@@ -54,7 +63,7 @@ pub struct Args {
     /// Batch tasks submitted a second, from before each event until after it [default: one for every two hosts]
     #[arg(long)]
     batch_rate: Option<f64>,
-    /// How long each event lasts
+    /// How long `reconnect` and `starve` last
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     /// The seconds from an event's end in which the cell must be whole
@@ -63,7 +72,7 @@ pub struct Args {
 }
 
 pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
-    let (fleet, length) = (&args.fleet, Duration::from_secs(args.seconds));
+    let fleet = &args.fleet;
     let mut cluster = fleet.start().await?;
     let (writer, servers) =
         (Writer::new(cluster.target(), findings)?, Servers::new(cluster.target())?);
@@ -72,7 +81,12 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     let rate = args.batch_rate.unwrap_or(fleet.size.hosts as f64 / 2.0);
     let cell = Cell { writer: &writer, servers: &servers, services: &services, findings };
 
+    let began = clock::wall().0 / 1000;
     for (turn, &event) in (0..).zip(&args.events) {
+        let length = match event {
+            Event::Reconnect | Event::Starve => Duration::from_secs(args.seconds),
+            Event::Outage | Event::Failover | Event::Wipe => OUTAGE,
+        };
         let random = fleet.size.random(3 + turn);
         let load = churn(&writer, rate, CALM + length + CALM, random, findings);
         let trial = async {
@@ -84,8 +98,13 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
                     let nodes = cluster.nodes();
                     cell.watch(nodes, "age_starved", starve(nodes, length)).await?;
                 }
+                Event::Outage | Event::Failover | Event::Wipe => {
+                    without_server(&mut cluster, event).await?
+                }
             }
-            let (seconds, mut line) = (from..clock::wall().0 / 1000 + 1, json!({}));
+            let seconds =
+                (if event == Event::Wipe { began } else { from })..clock::wall().0 / 1000 + 1;
+            let mut line = json!({"seconds_checked": seconds.end - seconds.start});
             let recovery = cell.recover(seconds, turn, &mut line);
             let recovery = tokio::time::timeout(Duration::from_secs(args.within), recovery);
             let outcome = cell.watch(cluster.nodes(), "age_recovering", recovery).await;
@@ -124,17 +143,25 @@ impl Cell<'_> {
         turn: u64,
         line: &mut serde_json::Value,
     ) -> Result<()> {
-        let began = Instant::now();
-        let mut note = |what: &str| line[what] = round(began.elapsed().as_secs_f64()).into();
-        wait_for(Duration::MAX, async || self.all_fresh().await).await;
-        note("fresh_after_s");
-        let probe = mix::hollow_service(usize::MAX - turn as usize, 1, &mut rand::rng());
-        admit_all(self.writer, &[probe], self.findings).await?;
-        note("admitted_after_s");
-        for server in &self.servers.0 {
-            let exact = async || self.services.all_exact(server, &seconds, self.findings).await;
-            wait_for(Duration::MAX, exact).await;
-        }
+        let (began, line) = (Instant::now(), RefCell::new(line));
+        let note =
+            |what: &str| line.borrow_mut()[what] = round(began.elapsed().as_secs_f64()).into();
+        let admitted = async {
+            wait_for(Duration::MAX, async || self.all_fresh().await).await;
+            note("fresh_after_s");
+            let probe = mix::hollow_service(usize::MAX - turn as usize, 1, &mut rand::rng());
+            admit_all(self.writer, &[probe], self.findings).await.map(|_| note("admitted_after_s"))
+        };
+        let exact = async {
+            let at = async |server| {
+                let exact = async || self.services.all_exact(server, &seconds, self.findings).await;
+                wait_for(Duration::MAX, exact).await;
+            };
+            join_all(self.servers.0.iter().map(at)).await;
+            note("exact_after_s");
+            Ok(())
+        };
+        tokio::try_join!(admitted, exact)?;
         // Catching up must not have cost the present.
         wait_for(Duration::MAX, async || self.all_fresh().await).await;
         note("whole_after_s");
@@ -179,6 +206,19 @@ async fn without_relays(cluster: &mut Cluster, length: Duration) -> Result<()> {
     relays.iter().try_for_each(|name| cluster.kill(name))?;
     sleep(length).await;
     relays.iter().try_for_each(|name| cluster.restart(name))
+}
+
+async fn without_server(cluster: &mut Cluster, event: Event) -> Result<()> {
+    let leader = cluster.leader().await?;
+    let mut servers = cluster.nodes().iter().filter(|node| node.role == Role::Server);
+    let victim = servers.find(|node| (node.name == leader) == (event == Event::Failover));
+    let victim = victim.context("no server leads")?.clone();
+    cluster.kill(&victim.name)?;
+    sleep(OUTAGE).await;
+    if event == Event::Wipe {
+        fs::remove_dir_all(victim.data_dir.join("history"))?;
+    }
+    cluster.restart(&victim.name)
 }
 
 /// Stops and continues the servers and relays, from a thread that the benchmark's load cannot delay.

@@ -89,7 +89,12 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
     let (began, rate) = (Instant::now(), args.batch_rate.unwrap_or(fleet.size.hosts as f64 / 2.0));
     let storms = storms(&services, &writer, length, fleet.size.random(2), findings);
     let faults = async {
-        if args.no_faults { Ok(()) } else { faults::inject(&cluster, length, &fault).await }
+        let spares_relays = fleet.synthetic_relays.is_some();
+        if args.no_faults {
+            Ok(())
+        } else {
+            faults::inject(&cluster, (length, spares_relays), &fault).await
+        }
     };
     let churn = async {
         churn(&writer, rate, length, fleet.size.random(3), findings).await;

@@ -4,6 +4,7 @@
 //! pulses, merged bundles and probes (`overload`).
 
 mod command;
+mod inside;
 mod metrics;
 mod overload;
 mod upstream;
@@ -22,6 +23,7 @@ use std::{
 use bytes::Bytes;
 pub use command::Args;
 pub(crate) use command::run;
+pub use inside::Inside;
 use parking_lot::{Mutex, RwLock};
 use tailbound_directory::Directory;
 use tailbound_feed::{

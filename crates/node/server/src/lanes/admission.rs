@@ -4,10 +4,11 @@ use std::{iter::from_fn, sync::Arc, time::Duration};
 
 use tailbound_lanes::{AdmissionLane, Answer, Turn, Write};
 use tailbound_model::JobId;
-use tokio::{sync::mpsc, time::timeout};
+use tokio::time::timeout;
 
 use super::{
     Lead, Submissions,
+    reconciler::Needy,
     submission::{Client, Submission},
 };
 use crate::{http::ApiError, metrics::LaneMeter, replica::Replica};
@@ -19,7 +20,7 @@ const IDLE_CHECK: Duration = Duration::from_millis(100);
 struct Queues {
     submissions: Submissions,
     /// The jobs that the reconciler has found.
-    needy: mpsc::Receiver<JobId>,
+    needy: Needy,
 }
 
 /// What ended an idle lane's wait.
@@ -30,7 +31,7 @@ struct First {
 }
 
 /// Serves each term in which this replica leads.
-pub async fn run(replica: Arc<Replica>, submissions: Submissions, needy: mpsc::Receiver<JobId>) {
+pub async fn run(replica: Arc<Replica>, submissions: Submissions, needy: Needy) {
     let (meter, mut queues) = (replica.metrics.lane("admission"), Queues { submissions, needy });
     loop {
         let lead = tokio::select! {
@@ -96,7 +97,7 @@ async fn take_turn(
     meter: &LaneMeter,
 ) {
     let queued = from_fn(|| queues.submissions.try_recv().ok()).filter_map(Submission::claim);
-    let needy = first.needy.into_iter().chain(from_fn(|| queues.needy.try_recv().ok()));
+    let needy = first.needy.into_iter().chain(from_fn(|| queues.needy.try_recv()));
     let Turn { draft, waiting, replies } =
         lane.plan(lead.replica, first.write.into_iter().chain(queued), needy);
     replies.into_iter().for_each(answer);

@@ -36,7 +36,7 @@ pub fn spawn(
     submissions: Submissions,
     requests: mpsc::Receiver<Request>,
 ) {
-    let (found, needy) = mpsc::channel(reconciler::MAX_FOUND);
+    let (found, needy) = reconciler::lines();
     let reconciler = reconciler::run(replica.clone(), found);
     parts.spawn_blocking(|| run_giving_way(reconciler));
     let admission = admission::run(replica.clone(), submissions, needy);
