@@ -12,7 +12,10 @@ use std::{
 use common::{PROGRAM, eventually};
 use rustix::process::Signal;
 use support::{Scratch, logs_with, ready_task, settle, task_in, task_where, until_dead};
-use tailbound_client::api::{EventQuery, LatencyQuery, Task};
+use tailbound_client::{
+    Client,
+    api::{EventQuery, LatencyQuery, Task},
+};
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_model::{Secret, TaskState, cluster_version::LATEST};
 use tailbound_transport::clock;
@@ -107,10 +110,14 @@ impl Rig {
     }
 
     async fn until_counted(&self, to: f64) {
+        self.until_counted_at(self.cluster.client(), to).await;
+    }
+
+    async fn until_counted_at(&self, client: &Client, to: f64) {
         let query = || LatencyQuery { from: Some(self.began), to: Some(to), ..Default::default() };
         let (expected, mut last) = ((to - self.began) as u64 * SPANS_PER_SECOND, Vec::new());
         eventually(&format!("{expected} spans"), async || {
-            let windows = self.cluster.client().latency("traced", query()).await.ok()?;
+            let windows = client.latency("traced", query()).await.ok()?;
             let counts = Vec::from_iter(windows.iter().map(|window| window.count));
             if counts != last {
                 eprintln!("spans in each second: {counts:?}");
@@ -207,6 +214,37 @@ async fn the_upgrade_from_positional_formats_replaces_no_task_and_loses_no_count
     }
     let mut cluster = rig.assert_undisturbed().await;
     assert_refuses_the_folder(&mut cluster, &build("TAILBOUND_OLD_BIN")).await;
+}
+
+/// Upgrades from release 0.5 in these stages. After each, every server counts every span once.
+async fn upgrade_in_stages(stages: [&[&str]; 4]) {
+    let mut rig = Rig::start(build("TAILBOUND_LAST_BIN")).await;
+    for stage in stages {
+        for node in stage {
+            rig.upgrade(node, PROGRAM.as_ref()).await;
+        }
+        let to = clock::wall().seconds().ceil() + 2.0;
+        for server in SERVERS {
+            rig.until_counted_at(&rig.cluster.client_of(server), to).await;
+        }
+    }
+    for server in SERVERS {
+        let old = rig.cluster.node(server).data_dir.join("history.redb");
+        eventually("the imported file to go", async || (!old.exists()).then_some(())).await;
+    }
+    rig.assert_undisturbed().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs release 0.5, in TAILBOUND_LAST_BIN"]
+async fn a_rolling_upgrade_that_begins_with_the_servers_loses_no_count() {
+    upgrade_in_stages([&SERVERS[..2], &SERVERS[2..], &RELAYS, &HOSTS]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs release 0.5, in TAILBOUND_LAST_BIN"]
+async fn a_rolling_upgrade_that_ends_with_the_servers_loses_no_count() {
+    upgrade_in_stages([&RELAYS, &HOSTS, &SERVERS[..2], &SERVERS[2..]]).await;
 }
 
 /// Submits a job with the next release's field, and returns any complaint.

@@ -1,9 +1,9 @@
 //! What a server has shown of the history outlives a power cut. This needs root, a loop device and mkfs.ext4.
 
-use std::{collections::BTreeMap, fs, process::Command, time::Duration};
+use std::{collections::BTreeMap, fs, ops::Range, process::Command, time::Duration};
 
 use tailbound_client::{
-    Error,
+    Client, Error,
     api::{LatencyQuery, NewRevocation, NodeRole, ReportQuery},
 };
 use tailbound_devcluster::{Cluster, Config};
@@ -24,19 +24,50 @@ async fn counts(cluster: &Cluster, from: f64) -> Result<BTreeMap<u64, u64>, Erro
 }
 
 /// A cluster that measures one service.
-async fn with_server_on(disk: &Disk) -> Cluster {
-    let config = Config { servers: 1, relays: 1, hosts: 0, hollow: 1, ..common::config() };
-    let mut cluster = common::start(config).await;
+async fn measuring(servers: usize) -> Cluster {
+    let config = Config { servers, relays: 1, hosts: 0, hollow: 1, ..common::config() };
+    let cluster = common::start(config).await;
     let job = "name = 'web'\ncommand = ['serve']\npromise = 'p99 < 25ms at 100 rps'";
     common::submit(&cluster, job).await;
     common::ready_tasks(&cluster, "web", 1).await;
-    let (folder, moved) = (cluster.node(SERVER).data_dir.clone(), disk.root.join("server"));
-    cluster.kill(SERVER).unwrap();
+    cluster
+}
+
+fn move_to(disk: &Disk, cluster: &mut Cluster, server: &str) {
+    let (folder, moved) = (cluster.node(server).data_dir.clone(), disk.root.join("server"));
+    cluster.kill(server).unwrap();
     run(Command::new("mv").arg(&folder).arg(&moved));
     std::os::unix::fs::symlink(&moved, &folder).unwrap();
     rustix::fs::syncfs(fs::File::open(&moved).unwrap()).unwrap();
-    cluster.restart(SERVER).unwrap();
+    cluster.restart(server).unwrap();
+}
+
+async fn with_server_on(disk: &Disk) -> Cluster {
+    let mut cluster = measuring(1).await;
+    move_to(disk, &mut cluster, SERVER);
     cluster
+}
+
+/// A second from which the history is whole.
+async fn first_whole(cluster: &Cluster) -> u64 {
+    let from = clock::wall().0 / 1000 + 2;
+    until_whole(cluster.client(), from..from + 3).await;
+    from
+}
+
+/// Waits until each of the `seconds` is covered, and returns their counts.
+async fn until_whole(client: &Client, seconds: Range<u64>) -> Vec<u64> {
+    let (from, to) = (Some(seconds.start as f64), Some(seconds.end as f64));
+    let whole = async || {
+        let query = LatencyQuery { from, to, step: Some(1), ..LatencyQuery::default() };
+        let windows = client.latency("web", query).await.ok()?;
+        let covered = windows.iter().filter(|it| it.coverage == 1.0).map(|it| it.start);
+        covered.eq(seconds.clone()).then(|| Vec::from_iter(windows.iter().map(|it| it.count)))
+    };
+    let counts = eventually("whole seconds", whole).await;
+    // A hollow task gets 93% to 100% of its promised rate.
+    assert!(counts.iter().all(|count| (92..=100).contains(count)), "{counts:?}");
+    counts
 }
 
 fn leave_free(disk: &Disk, bytes: u64) {
@@ -108,4 +139,57 @@ async fn doctor_fails_for_as_long_as_the_history_has_no_room() {
         .await;
     fs::remove_file(disk.root.join("filler")).unwrap();
     eventually("the finding's end", async || (!says_so()).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_disk_is_full_hands_over_and_copies_what_it_missed_once_it_has_room() {
+    let (scratches, servers) =
+        ([(); 3].map(|()| Scratch::new()), ["server-1", "server-2", "server-3"]);
+    let (disks, mut cluster) =
+        (scratches.each_ref().map(|it| Disk::of(it, 400 << 20)), measuring(3).await);
+    disks.iter().zip(servers).for_each(|(disk, server)| move_to(disk, &mut cluster, server));
+    let (from, full) = (first_whole(&cluster).await, cluster.leader().await.unwrap());
+    let disk = &disks[servers.iter().position(|it| *it == full).unwrap()];
+
+    leave_free(disk, 26 << 20);
+    let another = async || cluster.leader().await.ok().filter(|it| *it != full);
+    let leader = eventually("another leader", another).await;
+    let seconds = from..clock::wall().0 / 1000;
+    let counts = until_whole(&cluster.client_of(&leader), seconds.clone()).await;
+
+    fs::remove_file(disk.root.join("filler")).unwrap();
+    assert_eq!(until_whole(&cluster.client_of(&full), seconds).await, counts);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_count_outlasts_each_servers_loss_of_its_history_or_return_to_an_old_copy() {
+    let mut cluster = measuring(3).await;
+    let (from, old) = (first_whole(&cluster).await, cluster.dir().join("old"));
+    for server in ["server-1", "server-2", "server-3"] {
+        let folder = cluster.node(server).data_dir.join("history");
+        cluster.kill(server).unwrap();
+        fs::rename(&folder, cluster.dir().join(if old.exists() { server } else { "old" })).unwrap();
+        if server == "server-3" {
+            fs::rename(&old, &folder).unwrap();
+        }
+        cluster.restart(server).unwrap();
+        until_whole(&cluster.client_of(server), from..clock::wall().0 / 1000 + 2).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_keeps_the_history_that_its_folder_has_from_after_the_backup() {
+    let mut cluster = measuring(1).await;
+    let backup = cluster.dir().join("backup");
+    fs::write(&backup, cluster.client().snapshot().await.unwrap()).unwrap();
+    let from = first_whole(&cluster).await;
+    let counts = until_whole(cluster.client(), from..from + 3).await;
+
+    cluster.signal(SERVER, rustix::process::Signal::TERM).unwrap();
+    eventually("the server's end", async || cluster.reap().pop()).await;
+    let flags = ["--restore", backup.to_str().unwrap(), "--keep-authority"];
+    assert!(common::run_offline(&cluster, SERVER, &flags).status.success());
+    cluster.restart(SERVER).unwrap();
+    let later = first_whole(&cluster).await;
+    assert_eq!(until_whole(cluster.client(), from..later).await[..3], counts);
 }

@@ -129,7 +129,7 @@ fn a_long_window_that_has_just_ended_or_is_still_open_counts_its_missing_seconds
     for (to, share) in [(now, 0.8), (now + 1, 0.6), (now + 3, 0.2)] {
         let windows = fleet.latency(JOB, to - 5..to, 5);
         let counted = windows[0].sketch.count() as f64 / (10 * PER_HOST) as f64;
-        assert_eq!((windows[0].coverage, counted), (share, share));
+        assert!(counted == share && (windows[0].coverage - share).abs() < 1e-9, "{windows:?}");
     }
 }
 
@@ -276,5 +276,21 @@ fn a_task_that_started_just_before_an_outage_is_missed_while_its_agent_is_away()
         let windows = fleet.latency(JOB, gone..gone + 20, 1);
         let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
         assert_eq!(coverage, [&[0.5; 8][..], &[2.0 / 3.0], &[1.0; 11]].concat(), "{outage} s");
+    }
+}
+
+#[test]
+fn a_step_of_the_servers_clocks_that_no_host_hears_costs_no_coverage() {
+    for (skew, length) in [(-12, 5), (-12, 20), (-100, 5), (12, 5), (100, 5)] {
+        let mut fleet = Fleet::new(1, 2);
+        steady(&mut fleet, 120);
+        fleet.hosts.iter_mut().for_each(|host| host.reachable = false);
+        fleet.replicas.iter_mut().for_each(|replica| replica.skew_seconds = skew);
+        steady(&mut fleet, length);
+        fleet.replicas.iter_mut().for_each(|replica| replica.skew_seconds = 0);
+        steady(&mut fleet, 2);
+        fleet.hosts.iter_mut().for_each(|host| host.reachable = true);
+        steady(&mut fleet, 130);
+        assert_eq!(latest(&fleet, 240), [1.0], "{skew} s for {length} s");
     }
 }
