@@ -164,13 +164,14 @@ async fn a_leader_whose_disk_is_full_hands_over_and_copies_what_it_missed_once_i
 #[tokio::test(flavor = "multi_thread")]
 async fn every_count_outlasts_each_servers_loss_of_its_history_or_return_to_an_old_copy() {
     let mut cluster = measuring(3).await;
-    let (from, old) = (first_whole(&cluster).await, cluster.dir().join("old"));
+    let (from, scratch) = (first_whole(&cluster).await, Scratch::new());
+    let lost = scratch.path("");
     for server in ["server-1", "server-2", "server-3"] {
         let folder = cluster.node(server).data_dir.join("history");
         cluster.kill(server).unwrap();
-        fs::rename(&folder, cluster.dir().join(if old.exists() { server } else { "old" })).unwrap();
+        fs::rename(&folder, lost.join(server)).unwrap();
         if server == "server-3" {
-            fs::rename(&old, &folder).unwrap();
+            fs::rename(lost.join("server-1"), &folder).unwrap();
         }
         cluster.restart(server).unwrap();
         until_whole(&cluster.client_of(server), from..clock::wall().0 / 1000 + 2).await;
@@ -190,6 +191,6 @@ async fn a_restore_keeps_the_history_that_its_folder_has_from_after_the_backup()
     let flags = ["--restore", backup.to_str().unwrap(), "--keep-authority"];
     assert!(common::run_offline(&cluster, SERVER, &flags).status.success());
     cluster.restart(SERVER).unwrap();
-    let later = first_whole(&cluster).await;
-    assert_eq!(until_whole(cluster.client(), from..later).await[..3], counts);
+    first_whole(&cluster).await;
+    assert_eq!(until_whole(cluster.client(), from..from + 3).await, counts);
 }
