@@ -37,6 +37,8 @@ pub const ADDED: &[Added] = &[
     (3, "ClusterChange", "Write"),
     (3, "Ledger", "timeline"),
     (3, "JobChange", "RefuseQuota"),
+    (3, "ClusterChange", "Latency"),
+    (3, "Ledger", "latency"),
     (3, "Point", "total"),
     (3, "Point", "pressure"),
     (3, "Profile", "slowdown"),

@@ -5,7 +5,7 @@ use std::{convert::Infallible, io, mem, time::Duration};
 use parking_lot::Mutex;
 use tailbound_feed::FleetTime;
 use tailbound_model::{Mono, UnixMillis};
-use tailbound_transport::{Sender, clock};
+use tailbound_transport::{Receiver, Sender, clock};
 use tokio::{
     sync::Notify,
     time::{Interval, MissedTickBehavior},
@@ -66,6 +66,17 @@ impl<T> Outlet<T> {
         *self.queue.lock() = (Vec::new(), 0);
     }
 
+    /// Waits for a message, and takes all that are waiting.
+    pub async fn take(&self) -> Vec<T> {
+        loop {
+            let (batch, _) = mem::take(&mut *self.queue.lock());
+            if !batch.is_empty() {
+                return batch;
+            }
+            self.filled.notified().await;
+        }
+    }
+
     /// Writes what `queue` makes of messages as they come, and pauses for `linger` after each batch.
     pub async fn drain(
         &self,
@@ -74,12 +85,7 @@ impl<T> Outlet<T> {
         queue: impl Fn(&mut Sender, T) -> io::Result<()>,
     ) -> Broken {
         loop {
-            let (batch, _) = mem::take(&mut *self.queue.lock());
-            if batch.is_empty() {
-                self.filled.notified().await;
-                continue;
-            }
-            for message in batch {
+            for message in self.take().await {
                 queue(sender, message)?;
                 if sender.queued_bytes() >= WRITE_BYTES {
                     sender.flush().await?;
@@ -117,5 +123,12 @@ pub fn parse_address(text: &str) -> Result<String, String> {
             Ok(text.into())
         }
         _ => Err("write a host and port with no scheme, such as 10.0.0.5:7404".into()),
+    }
+}
+
+/// A peer hangs up when it has all that it asked for.
+pub async fn until_hang_up(mut receiver: Receiver) -> Broken {
+    loop {
+        receiver.recv::<()>().await?;
     }
 }

@@ -36,7 +36,7 @@ pub fn spawn(
     submissions: Submissions,
     requests: mpsc::Receiver<Request>,
 ) {
-    let (found, needy) = mpsc::channel(reconciler::MAX_FOUND);
+    let (found, needy) = reconciler::lines();
     let reconciler = reconciler::run(replica.clone(), found);
     parts.spawn_blocking(|| run_giving_way(reconciler));
     let admission = admission::run(replica.clone(), submissions, needy);
@@ -53,15 +53,15 @@ fn run_giving_way(lane: impl Future<Output = ()>) {
 }
 
 /// One loop during one term as leader.
-struct Lead<'a> {
+pub struct Lead<'a> {
     replica: &'a Replica,
-    term: u64,
-    tenure: Tenure,
+    pub term: u64,
+    pub tenure: Tenure,
 }
 
 impl<'a> Lead<'a> {
     /// Waits until this replica leads and has applied everything from earlier terms.
-    async fn begin(replica: &'a Replica) -> Self {
+    pub async fn begin(replica: &'a Replica) -> Self {
         let mut leaders = replica.consensus.leader();
         loop {
             match replica.leading_term() {
@@ -77,7 +77,7 @@ impl<'a> Lead<'a> {
         }
     }
 
-    fn is_current(&self) -> bool {
+    pub fn is_current(&self) -> bool {
         self.replica.leading_term() == Some(self.term)
     }
 
