@@ -4,6 +4,8 @@
 
 **How it shows.** A few requests counted as failed. No more was recorded.
 
-**State.** Open, and not traced. No fix was tried, and it has no expected failure. It was not run again for this entry.
+**Likely cause.** gunicorn closes a connection after 2 s of idleness. A request that crossed that close counted as failed, and many clients repeat it without a word. The run itself was not repeated.
 
-**A lead.** gunicorn closes a connection after 2 s of idleness. A request that crosses that close counts as failed, and many clients repeat it without a word.
+**Fix.** The port cannot see whether the client gave up, so such a request is unknown. It raises the most misses, and not the least. A reset, or a close before the service has sent anything, is still a failure.
+
+**Test.** `connections::a_request_that_is_dropped_fails_and_one_that_crosses_an_idle_close_is_unknown`. It had expected a failure.

@@ -47,8 +47,11 @@ pub(super) struct Connection {
     closed: bool,
     /// Whether this machine opened it, from a declared port that nothing listens on.
     outbound: bool,
-    /// Whether a request that comes after the close has failed.
+    /// Whether a request that comes after the close counts.
     unwelcome: bool,
+    /// Whether the service has sent anything, and whether it then closed in good order between requests.
+    has_spoken: bool,
+    closed_idle: bool,
     seen: Mono,
     /// The service's end, if its client may be on the same machine.
     local_end: Option<SocketAddr>,
@@ -157,6 +160,8 @@ impl Connection {
                 (true, true) => Closer::Service,
                 (true, false) => Closer::ServiceReset,
             };
+            self.closed_idle =
+                closer == Closer::Service && self.has_spoken && talk.queue().is_empty();
             talk.close(closer, client_had_finished);
             if !self.unwelcome {
                 self.protocol = Protocol::Mute;
@@ -232,7 +237,7 @@ impl Connection {
         stream.take(first, segment.data, segment.finishes, |next| match next {
             Next::Data(_) if self.closed && (segment.outgoing || !self.unwelcome) => {}
             Next::Data(data) if segment.outgoing => {
-                talk.port.has_listened = true;
+                (talk.port.has_listened, self.has_spoken) = (true, true);
                 talk.port.traffic.sent += data.length as u64;
                 self.protocol.service_sent(data, &mut talk);
             }
@@ -240,7 +245,10 @@ impl Connection {
                 self.protocol.client_sent(data, is_readable, &mut talk);
                 if self.closed {
                     self.unwelcome = self.protocol.is_read() || talk.queue().is_empty();
-                    talk.close(Closer::ServiceReset, false);
+                    talk.close(
+                        if self.closed_idle { Closer::Idle } else { Closer::ServiceReset },
+                        false,
+                    );
                 }
             }
             Next::End if segment.outgoing => ends = true,

@@ -22,6 +22,8 @@ pub(super) enum Closer {
     Client,
     Service,
     ServiceReset,
+    /// The service, before the request came, as at the end of a keep-alive. Many clients send it again unseen.
+    Idle,
 }
 
 impl Talk<'_> {
@@ -160,6 +162,8 @@ impl Talk<'_> {
                 self.lose(0);
             } else if is_goodbye {
                 self.asks.queue.pop_front();
+            } else if closer == Closer::Idle && ask.expects != Expects::No {
+                self.lose(0);
             } else if ask.is_interleaved && ask.may_be_over() && closer != Closer::Client {
                 // A stream that has no status has failed.
                 self.fail(0);

@@ -37,14 +37,15 @@ fn refusals_count_once_the_task_has_listened_unless_they_are_of_its_health_check
 }
 
 #[test]
-fn a_request_that_is_dropped_or_crosses_an_idle_close_fails() {
+fn a_request_that_is_dropped_fails_and_one_that_crosses_an_idle_close_is_unknown() {
     assert_eq!(Wire::open().ask(1, GET).flag(4, true, RST).requests(9), "3!");
     assert_eq!(Wire::open().ask(1, GET).reply(2, &OK[..39]).flag(4, true, FIN).requests(9), "3!");
-    let mut wire = Wire::open();
-    assert_eq!(
-        wire.ask(1, GET).reply(2, OK).flag(90, true, FIN).ask(91, GET).requests(900),
-        "1 0!"
-    );
+    for (flag, counted) in [(FIN, "1 ~"), (RST, "1 0!")] {
+        let mut wire = Wire::open();
+        wire.ask(1, GET).reply(2, OK).flag(90, true, flag);
+        assert_eq!(wire.ask(91, GET).requests(900), counted);
+    }
+    assert_eq!(Wire::open().flag(1, true, FIN).ask(2, GET).requests(900), "0!");
     let mut wire = Wire::open();
     wire.ask(1, "get a\r\n").reply(2, "END\r\n").flag(90, true, FIN);
     assert_eq!(wire.ask(91, "quit\r\n").requests(900), "1");
