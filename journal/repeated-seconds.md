@@ -36,6 +36,9 @@ These figures are computed. What the history needs is weaker than a steady clock
 For one server and one relay that disagree, we first took "the earlier clock that is not behind the log", as several servers do. With a relay that
 is an hour fast, a correction of the server by 5 s would then hand time to the relay. So the clock nearer to the time so far wins.
 
+An only server whose first relay came after its 4 s of waiting accepted an expired token in 28 runs of 30. That had two causes, and mending the first alone changed nothing.
+The wait now begins again with that relay. And decisions read the checked clock, since fleet time follows the relays' verdict only with the server's next beacon.
+
 ## Cost
 
 - A repeated second has a low coverage for good, even if nothing is missing.
@@ -45,8 +48,6 @@ is an hour fast, a correction of the server by 5 s would then hand time to the r
 
 ## What is left
 
-- An only server whose first relay comes after those 4 s serves with its own clock for a moment, and accepted an expired token in 28 runs of 30.
-  Counting the 4 s from that relay's arrival was tried, and is what those runs had. The likely cause is that the server's time changes only at its next beacon.
 - An only server that hears no relay, or shares its clock with them, has nothing to check against.
 - A host that has rebooted does not know which dates it closed before. A step back over its own reboot can still hide its own hole.
 - REC-1's remainder comes from minutes that replace each other. It goes with the [agreed history](agreed-history.md), whose files only add up.

@@ -70,6 +70,16 @@ async fn the_only_server_goes_by_its_relays_clock_when_its_own_has_leapt() {
         tokens[1].until(200, "GET /v1/jobs", "").await;
         tokens[0].until(401, "GET /v1/jobs", "").await;
     }
+
+    // A relay that comes after the server's first wait for clocks is heard all the same.
+    cluster.kill("relay-1").unwrap();
+    restart_with_clock(&mut cluster, "server-1", "-1h");
+    tokens[1].until(503, "GET /v1/jobs", "").await;
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    cluster.restart("relay-1").unwrap();
+    let answer =
+        async || Some(tokens[0].call("GET /v1/jobs", "").await.status).filter(|it| *it != 503);
+    assert_eq!(eventually("an answer", answer).await, 401);
 }
 
 #[tokio::test(flavor = "multi_thread")]

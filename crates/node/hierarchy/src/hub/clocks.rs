@@ -23,6 +23,11 @@ const PATIENCE: Duration = Duration::from_secs(2);
 impl Hub {
     /// See [`tailbound_feed::FleetClock::after`].
     pub fn now_after(&self, logged: UnixMillis) -> UnixMillis {
+        // Fleet time would follow the relays' verdict only with this server's next beacon.
+        if self.shared.is_only_server.load(Relaxed) {
+            let (now, checked) = self.shared.read_clocks();
+            return checked.millis(now);
+        }
         self.shared.clock.lock().after(clock::now(), logged)
     }
 
@@ -55,11 +60,13 @@ impl Shared {
         (now, if self.is_only_server.load(Relaxed) { relays.check(now, own) } else { own })
     }
 
-    /// Whether this is the only server, and has just started with a clock that is far from its last record.
+    /// Whether this is the only server, and has started with a clock that is far from its last record.
+    /// It serves nothing until a relay has come, so that relay's clock has its time from then.
     pub(super) fn awaits_relays_clock(&self) -> bool {
+        let since = *self.first_relay.get().unwrap_or(&self.started);
         self.is_only_server.load(Relaxed)
             && self.resumed
-            && clock::now().since(self.started) < CLOCKS_AWAITED
+            && clock::now().since(since) < CLOCKS_AWAITED
             && self.relay_clocks.lock().is_in_doubt(read_clocks().1)
     }
 

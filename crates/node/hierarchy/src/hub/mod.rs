@@ -132,6 +132,7 @@ struct Shared {
     clock: Mutex<FleetClock>,
     /// They count only while this is the cluster's only server.
     relay_clocks: Mutex<RelayClocks>,
+    first_relay: std::sync::OnceLock<Mono>,
     is_only_server: AtomicBool,
     /// The latest from any relay, on their way from the urgent channel to the history.
     peer_beacons: Mutex<Vec<Beacon>>,
@@ -191,6 +192,7 @@ impl Hub {
             caught_up: watch::Sender::new(false),
             clock: Mutex::new(FleetClock::new(own)),
             relay_clocks: Mutex::new(RelayClocks::new(if resumed { recorded } else { own })),
+            first_relay: Default::default(),
             is_only_server: AtomicBool::new(false),
             peer_beacons: Mutex::default(),
             log_queries: Mutex::default(),

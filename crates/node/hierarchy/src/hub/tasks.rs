@@ -70,6 +70,7 @@ impl Shared {
         let revocations = match (peer.role, receiver.recv().await?) {
             (Role::Relay, Opening::Channel(Channel::Urgent)) => {
                 let revocations = crate::revoked::announce(&self.identity, peer.role, &outlet);
+                self.first_relay.get_or_init(clock::now);
                 self.urgent.lock().relays.insert(id, outlet.clone());
                 revocations.left_future()
             }
