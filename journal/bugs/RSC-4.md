@@ -10,6 +10,7 @@
 
 **Test.** `the_keeper_lets_a_stopping_task_run_in_every_cycle_whatever_it_uses`.
 
-**Cost.** As for TSK-8. An agent that dies within a tenth of a second of the SIGTERM may not have lifted the job's caps yet, and the keeper does not.
+**Cost.** As for TSK-8.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Later.** An agent that died within a tenth of a second of the SIGTERM had not yet lifted the job's caps. The keeper now does, and with them the job's quota for the time that both are dead.
+The test is `the_keeper_lifts_the_caps_that_a_guard_left_on_a_stopping_task_and_no_others`.

@@ -63,8 +63,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         };
         // The supervisor now stands still, so that no attempt ends after the last is saved.
         if let Some((guard, spool)) = started.get() {
-            guard.send_attempts();
-            spool.flush().await;
+            spool.flush(guard.stash()).await;
         }
         outcome
     });

@@ -13,6 +13,7 @@ use std::{
 };
 
 use rustix::fs::FallocateFlags;
+use tailbound_guard::Stash;
 use tailbound_hierarchy::{Bundle, FleetTime, Spill, Unsent, Uplink};
 use tailbound_model::Incarnation;
 use tailbound_transport::vital;
@@ -91,10 +92,15 @@ impl Spool {
     }
 
     /// Saves all that a server lacks, as the agent stops.
-    pub async fn flush(&self) {
+    pub async fn flush(&self, stash: Stash) {
         let this = self.clone();
-        let saved = tokio::task::spawn_blocking(move || this.save(Duration::ZERO));
+        let saved = tokio::task::spawn_blocking(move || this.save_last(&stash));
         let _stuck = tokio::time::timeout(STUCK, saved).await;
+    }
+
+    fn save_last(&self, stash: &Stash) {
+        stash.send_attempts();
+        self.save(Duration::ZERO);
     }
 
     fn save(&self, late: Duration) {
@@ -289,11 +295,9 @@ mod tests {
         let (data, relay) = scratch();
         let spool = Spool::start(data.path().join("unsent"), Incarnation(1), cut_off(&relay), None)
             .unwrap();
-        spool.uplink.attempt(true, Duration::from_secs(1));
-        spool.uplink.sketches(None, Vec::new());
-        spool.flush().await;
-        // The flush may have given up on a slow disk.
-        spool.save(Duration::ZERO);
+        let stash = Stash::new(Incarnation(1), spool.uplink.clone(), Default::default());
+        stash.add_attempt(true, Duration::from_secs(1));
+        spool.save_last(&stash);
         assert_eq!(read(&spool.path).len(), 1);
     }
 

@@ -293,9 +293,9 @@ impl Guard {
         self.stash.add_attempt(succeeded, cpu);
     }
 
-    /// Sends the attempts that wait for the next sketches, when no more of those will come.
-    pub fn send_attempts(&self) {
-        self.stash.send(vec![(None, Vec::new())], || None);
+    /// What it has counted and not yet sent.
+    pub fn stash(&self) -> Stash {
+        self.stash.clone()
     }
 
     /// Takes no more spans, and sends up those that it has. Exporters retry the rest with the next

@@ -48,4 +48,4 @@ mod timing;
 pub use handle::{Config, Eviction, Guard, Stats, Ticked, Watched};
 pub use register::Registered;
 pub use standby::stand_by;
-pub use stash::{Stashed, remove_stash};
+pub use stash::{Stash, Stashed, remove_stash};

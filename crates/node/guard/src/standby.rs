@@ -8,7 +8,7 @@ use std::{
 };
 
 use tailbound_controller::{Halver, Tab};
-use tailbound_isolation::{Isolation, TaskGroup, TaskKey};
+use tailbound_isolation::{Isolation, JobGroup, TaskGroup, TaskKey};
 use tailbound_model::{JobId, Mono, TaskId};
 use tailbound_transport::clock;
 
@@ -67,6 +67,19 @@ struct Job {
     stopping: Vec<TaskGroup>,
 }
 
+/// A task must run to save its work, and the guard may have died before it had lifted these.
+fn lift_caps(group: &JobGroup) {
+    let lifted = [
+        group.set_cpu_quota(None),
+        group.set_cores(None),
+        group.set_disk_rate(None),
+        group.set_network_rate(None),
+    ];
+    for error in lifted.into_iter().filter_map(Result::err).filter(|it| !it.is_gone()) {
+        tracing::warn!(%error, "a task that is stopping may keep a cap");
+    }
+}
+
 impl Standby {
     fn new(
         isolation: &Isolation,
@@ -105,6 +118,9 @@ impl Standby {
             job.stopping =
                 own.filter(|it| is_stopping(it.task)).map(|&it| isolation.task(it)).collect();
             job.brake.freeze();
+            if !job.stopping.is_empty() {
+                lift_caps(&job.brake.group);
+            }
         }
         freezer.set(None, false);
         Self { jobs, tasks, saved, finder: Finder::new(isolation.clone()), charged: clock::now() }

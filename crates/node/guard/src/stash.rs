@@ -207,7 +207,7 @@ pub fn remove_stash(path: &Path) {
 
 /// Every count goes up through this.
 #[derive(Clone)]
-pub(crate) struct Stash {
+pub struct Stash {
     uplink: Uplink,
     writer: Arc<Mutex<Writer>>,
 }
@@ -221,21 +221,27 @@ impl Stash {
     }
 
     /// Keeps the `windows` of an `export`. `hand_on` must give its spans to whatever [`Stash::send`] will ask.
-    pub fn add_spans(&self, export: u64, windows: Vec<Open>, hand_on: impl FnOnce()) {
+    pub(crate) fn add_spans(&self, export: u64, windows: Vec<Open>, hand_on: impl FnOnce()) {
         let mut writer = self.writer.lock();
         hand_on();
         writer.add(Loose { windows, attempts: Vec::new() }, Some(export));
     }
 
+    /// Counts an attempt at a batch task. It goes up with the next sketches.
     pub fn add_attempt(&self, succeeded: bool, cpu: Duration) {
         let mut writer = self.writer.lock();
         writer.add(Loose { windows: Vec::new(), attempts: vec![(succeeded, cpu)] }, None);
         self.uplink.attempt(succeeded, cpu);
     }
 
+    /// Sends the attempts that wait for the next sketches, when no more of those will come.
+    pub fn send_attempts(&self) {
+        self.send(vec![(None, Vec::new())], || None);
+    }
+
     /// Sends `sketches`, if there are any. `open` gives all that has been counted and is in none so far, or
     /// `None` if that has not changed.
-    pub fn send(
+    pub(crate) fn send(
         &self,
         sketches: Vec<(Option<u64>, Vec<JobWindow>)>,
         open: impl FnOnce() -> Option<Vec<Open>>,

@@ -172,6 +172,19 @@ fn the_keeper_lets_a_stopping_task_run_in_every_cycle_whatever_it_uses() {
 }
 
 #[test]
+fn the_keeper_lifts_the_caps_that_a_guard_left_on_a_stopping_task_and_no_others() {
+    let mut host = Host::start("capped");
+    host.run(BATCH, "touch ready; exec sleep 600");
+    let (pid, all) = (host.children[0].id(), host.isolation.cpus().clone());
+    host.isolation.batch_job(BATCH.job).set_cores(Some(1)).unwrap();
+    for (is_stopping, cpus) in [(false, all.last(1)), (true, all)] {
+        stand_by(&host.isolation, &host.folder.join("speeds"), |_| is_stopping, |_| false).unwrap();
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        assert!(status.contains(&format!("Cpus_allowed_list:\t{cpus}\n")), "{status}");
+    }
+}
+
+#[test]
 fn the_keeper_holds_a_job_to_its_saved_debt_once_its_stopping_task_has_gone() {
     let (mut host, leaver) = (Host::start("gone"), TaskKey { task: TaskId(3), ..BATCH });
     host.run(BATCH, "touch ready; exec sleep 600");
