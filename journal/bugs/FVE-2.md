@@ -4,4 +4,4 @@
 
 It said `hosts`, but `host show` and `doctor` name them. 
 
-**Open,** with no expected failure. Rewording the manual was undone, since a weaker promise is no fix.
+**Fix.** `hosts` now gives one line for each control that some host lacks.

@@ -1,5 +1,7 @@
 //! `hosts` and `host`.
 
+use std::collections::BTreeMap;
+
 use tailbound_client::api::{Host, HostList, HostState};
 use tailbound_model::{HostName, MAX_MEASUREMENT_AGE, Memory};
 
@@ -106,9 +108,27 @@ fn drain_step(host: Host) -> Step {
 pub async fn list(session: &Session) -> Outcome {
     session.show(session.client.hosts().await?, |HostList { hosts, .. }| match hosts.is_empty() {
         true => say("No hosts. Start one with `tailbound agent`."),
-        false => print_table(&hosts),
+        false => {
+            print_table(&hosts);
+            missing_controls(&hosts).for_each(say);
+        }
     });
     Ok(())
+}
+
+/// One line for each control, since a fleet's hosts mostly lack the same ones.
+fn missing_controls(hosts: &[Host]) -> impl Iterator<Item = Text> {
+    let mut lacking = BTreeMap::<_, Vec<_>>::new();
+    for host in hosts {
+        host.missing_controls.iter().for_each(|it| lacking.entry(it).or_default().push(&host.name));
+    }
+    lacking.into_iter().map(|(control, names)| {
+        let who = match names[..] {
+            [only] => format!("{only} lacks: "),
+            _ => format!("{} hosts lack: ", names.len()),
+        };
+        Text::styled(WARN, who).then(control)
+    })
 }
 
 fn print_host(host: Host) {
