@@ -55,4 +55,16 @@ A control does not share a bad host or an uneven load, so those two excuses stay
 ## An independent trial
 
 A model that did not write it tried the control on real processes, once for each case: a version that fails a tenth of its requests, an outage, and an `apply`, `rollback`, `stop` and `scale` while the control ran.
-The `scale` in an outage rolled back the good version, since a new version number dropped the control. That is fixed, and the repeat kept the version. A suspect version that a later file replaces still counts as restorable.
+The `scale` in an outage rolled back the good version, since a new version number dropped the control. That is fixed, and the repeat kept the version.
+
+## What stricter tests found
+
+Three older tests had been made stop-first when the control came, and their start-first twins asserted less. With the old assertions, two twins failed.
+
+| What happened | Fix |
+|---|---|
+| A control that started as an outage ended was up at once, while the good version's replicas waited out a backoff of up to 30 s. The good version was rolled back | No control convicts a version that is down within a minute of a dependency's return, or within 40 s of the control's own last exit |
+| While both programs were down, the wait for a `scale` never ended | It fails as the wait for the deploy does. The version stays |
+| A version that a file replaced while it lost to its control counted as good, and a failed successor went back to it | It is dropped, if most of its replicas are down or miss beside a control that does neither |
+
+Dropping every version that has a control was simpler, but a blip of five seconds would then cost a sound version its place for five minutes.

@@ -7,4 +7,6 @@ A restart did the same, as did either once a held-back certificate was mended. F
 
 **Cause.** A scale or restart starts from the present version's specification, which still names the held-back routes. The ledger installs a version's routes whenever it can.
 
-**Open,** with no expected failure. A fix was written and [not landed](../unlanded-fixes.md).
+**Fix.** From cluster version 3, a version whose routes are held back takes the routes that are in force as its own. So only a file can install the others. This mends [NLA-1](NLA-1.md) too.
+
+**Test.** `routes::only_a_file_installs_a_route_that_a_rollback_held_back`.

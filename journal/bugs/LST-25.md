@@ -8,5 +8,14 @@
 commit if it wins the next term. In the case of 4.6 s, an entry was stamped 0.7 s after the last acknowledged write, and the wait implies another 1.0 s after that.
 The batch lane confirms no quorum before its heartbeat or its overflow entries. We did not see which of them it was.
 
-**State.** Open. A fix must tell the ledger when its leader last saw a commit, which needs a new field in the entry. Confirming the quorum before each such entry would slow the batch lane at its busiest.
-A stopped replica still serves for the agent's `--drain-delay`, and no run lost a request to this.
+**Fix.** From cluster version 3, each entry says how much older the last entry is that its leader had seen commit (`Entry::blind`). An outage counts from that entry.
+
+| Option | Outcome |
+|---|---|
+| Confirm the quorum before each entry | It slows the batch lane at its busiest. Not built |
+| Propose nothing unless a quorum has just answered | Behind a slow disk no answer is ever that fresh, so nothing would commit. Not built |
+| Add the gap before the last entry, with no new field | It covers one entry that was drafted in the outage, and the record had two. Not built |
+
+**Test.** `turns::an_outage_counts_from_the_last_commit_though_its_leader_drafted_entries_in_it`.
+
+**Cost.** A few bytes in each entry. An idle cluster waits up to a second longer than the outage lasted.

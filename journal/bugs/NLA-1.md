@@ -6,4 +6,4 @@
 
 **Cause.** A good version records the routes of its file, not those that were in force.
 
-**Open,** with no expected failure.
+**Fixed** with [LCL-2](LCL-2.md).

@@ -1,5 +1,7 @@
 //! Builds a log entry on a private copy of the ledger, so that each command sees those before it.
 
+use std::time::Duration;
+
 use crate::{
     Change, Command, Conflict, Entry, Foreseen, JobChange, Ledger, Outcome, Receipt, RequestKey,
     Stamp,
@@ -17,19 +19,26 @@ pub struct Draft {
     committed_ids: (u64, u64),
     /// How many of the commands have been measured, and their encoded size.
     measured: (usize, usize),
+    /// See [`Entry::blind`].
+    blind: Duration,
 }
 
 impl Draft {
     /// Starts an entry that follows `ledger`.
     pub fn new(mut ledger: Ledger, stamp: Stamp) -> Self {
+        let blind = match ledger.cluster_version() {
+            ..3 => Duration::ZERO,
+            _ => stamp.steady.since(ledger.stamp.steady),
+        };
         // It may be the first of its term.
-        ledger.note_outage(stamp, true);
+        ledger.note_outage(stamp, blind, true);
         ledger.advance(ledger.version.index + 1, stamp);
         Self {
             committed_ids: (ledger.last_job, ledger.last_task),
             ledger,
             commands: Vec::new(),
             measured: (0, 0),
+            blind,
         }
     }
 
@@ -86,7 +95,7 @@ impl Draft {
 
     /// The entry to propose.
     pub fn finish(self) -> Entry {
-        Entry { stamp: self.ledger.stamp, commands: self.commands }
+        Entry { stamp: self.ledger.stamp, commands: self.commands, blind: self.blind }
     }
 }
 

@@ -16,6 +16,8 @@ use crate::{
 const OUTAGE: Duration = Duration::from_secs(5);
 /// A longer time without a commit has made polls fail, even if the leader stayed.
 const LULL: Duration = Duration::from_secs(2);
+/// A leader with a quorum commits at least this often.
+const HEARTBEAT: Duration = Duration::from_secs(1);
 /// Within a term, the wall clock and the cluster's advance together to within this.
 const CLOCK_NOISE: Duration = Duration::from_millis(100);
 /// The longest that a load balancer backs off after its polls have failed.
@@ -41,6 +43,9 @@ pub(crate) struct Progress {
     wary_until: Steady,
     #[serde(default)]
     pub(crate) scores: OrdMap<JobId, std::sync::Arc<crate::Scores>>,
+    /// The last entry's [`Entry::blind`](crate::Entry::blind), unless that time has counted as an outage.
+    #[serde(default)]
+    blind: Duration,
 }
 
 /// The past of one replica of a service.
@@ -306,24 +311,28 @@ impl Ledger {
         now.since(ended) < backoff || now < self.progress.wary_until
     }
 
-    /// A leader with a quorum commits every second. Between terms the cluster's clock stands still, so
-    /// the wall clock must tell the time that `next` came after, if it `begins_term`.
-    pub(crate) fn note_outage(&mut self, next: Stamp, begins_term: bool) {
+    /// Between terms the cluster's clock stands still, so the wall clock must tell the time that `next` came
+    /// after, if it `begins_term`. The entry before may itself have been drafted in the outage.
+    pub(crate) fn note_outage(&mut self, next: Stamp, blind: Duration, begins_term: bool) {
         let by_wall = if begins_term { next.wall.0.saturating_sub(self.stamp.wall.0) } else { 0 };
         let gap = next.steady.since(self.stamp.steady).max(Duration::from_millis(by_wall));
         let had_no_leader = gap > next.steady.since(self.stamp.steady) + CLOCK_NOISE;
-        if gap > OUTAGE && !self.jobs.is_empty() {
+        let before = std::mem::replace(&mut self.progress.blind, blind);
+        // An idle leader's heartbeats must not add up to a lull.
+        let (least, most) = (gap + before.saturating_sub(HEARTBEAT), gap + before);
+        if least > OUTAGE && !self.jobs.is_empty() {
+            self.progress.blind = Duration::ZERO;
             // What is left of the wait after the outage before is still owed.
             let (ended, backoff) = self.progress.outage;
             let left = backoff.saturating_sub(self.stamp.steady.since(ended));
             let earlier =
                 if self.cluster_version() < 2 && !left.is_zero() { backoff } else { left };
-            self.progress.outage = (next.steady, (earlier + gap).min(POLL_BACKOFF));
-        } else if (gap > LULL || had_no_leader)
+            self.progress.outage = (next.steady, (earlier + most).min(POLL_BACKOFF));
+        } else if (least > LULL || had_no_leader)
             && !self.jobs.is_empty()
             && self.cluster_version() >= 2
         {
-            let until = Steady(next.steady.0 + gap.as_millis() as u64);
+            let until = Steady(next.steady.0 + most.as_millis() as u64);
             self.progress.wary_until = self.progress.wary_until.max(until);
         }
     }

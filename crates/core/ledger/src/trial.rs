@@ -123,6 +123,24 @@ impl Ledger {
         job.current.watch().proof == Proof::Unproved || self.counts_crashes(job)
     }
 
+    /// Whether the job's program is down or misses, beside a control that does neither.
+    pub(crate) fn is_losing_to_control(&self, job: &Job) -> bool {
+        let (control, own): (Vec<_>, Vec<_>) = self
+            .tasks_of(job)
+            .filter(|(task, _)| !task.is_stopping())
+            .map(|(task, _)| task)
+            .partition(|task| self.is_control(task));
+        let Some(control) = control.first().filter(|it| it.was_ready()) else { return false };
+        let scores = self.scores(job).filter(|it| it.control.is_some_and(|it| it.0 == control.id));
+        let rival = scores.and_then(|it| it.control).map(|(_, it)| it.own).unwrap_or_default();
+        let misses = |task: &Task| {
+            let score = scores.and_then(|it| it.replicas.get(&task.id));
+            rival.requests > 0 && score.is_some_and(|it| it.tried.bad_seconds > 1)
+        };
+        let failing = own.iter().filter(|task| !task.was_ready() || misses(task)).count();
+        rival.bad_seconds == 0 && control.restarts == 0 && 2 * failing > own.len()
+    }
+
     /// The trial with which `next` begins: that of its program so far, or a new one.
     pub(crate) fn watch_for(
         &self,

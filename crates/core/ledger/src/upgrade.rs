@@ -128,7 +128,10 @@ mod tests {
         let mut ledger = Ledger::default();
         for (index, version) in [(1, 1), (2, 3), (3, 2)] {
             let commands = vec![Change::Cluster(ClusterChange::Raise(version)).into()];
-            ledger.apply(index, &Entry { stamp: Stamp::default(), commands });
+            ledger.apply(
+                index,
+                &Entry { stamp: Stamp::default(), commands, blind: Default::default() },
+            );
         }
         assert_eq!((ledger.cluster_version(), ledger.erased_at()), (3, 2));
     }

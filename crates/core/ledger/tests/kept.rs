@@ -45,7 +45,7 @@ impl Cluster {
     fn commit(&mut self, command: impl Into<Command>) -> Outcome {
         let millis = self.second * 1000;
         let stamp = Stamp { wall: UnixMillis(1_800_000_000_000 + millis), steady: Steady(millis) };
-        let entry = Entry { stamp, commands: vec![command.into()] };
+        let entry = Entry { stamp, commands: vec![command.into()], blind: Default::default() };
         self.ledger.apply(self.ledger.version().index + 1, &entry).remove(0)
     }
 

@@ -52,6 +52,8 @@ pub const ADDED: &[Added] = &[
     (3, "VolumeOrder", "Accept"),
     (3, "Release", "watch"),
     (3, "Progress", "scores"),
+    (3, "Progress", "blind"),
+    (3, "Entry", "blind"),
     (3, "RolloutChange", "Score"),
     (3, "RolloutChange", "Condemn"),
     (3, "Grant", "control"),

@@ -213,7 +213,9 @@ impl<'a> Survey<'a> {
         let load = dead.iter().map(rate).sum::<f32>() / dead.len().max(1) as f32 * replicas as f32;
         let room = self.room(job);
         let count = |load: f32, each: f32, most: u32| ((load / each).ceil() as u32).clamp(1, most);
-        let safe = count(peak, model.rate(room.low).low, replicas.max(1));
+        let is_enough = |count: &u32| model.served(room.low, *count).is_some_and(|it| it >= peak);
+        let safe = (1..replicas).find(is_enough).filter(|_| !self.may_fail_unseen(job));
+        let safe = safe.unwrap_or(replicas.max(1));
         let survivors = Losses::among(job, self.ledger.tasks_of(job)).survivors(replicas);
         let least = count(load, model.rate(room.high).high, survivors);
         (safe as usize, least as usize)

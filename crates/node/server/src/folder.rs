@@ -123,7 +123,7 @@ impl Folder {
         let command =
             Command { key: None, by: None, changes: changes.map(Change::Access).collect() };
         let stamp = Stamp { wall: clock::wall(), ..Stamp::default() };
-        let entry = Entry { stamp, commands: vec![command] };
+        let entry = Entry { stamp, commands: vec![command], blind: Default::default() };
         // A repeat is refused by the ledger, so an unknown outcome is simply tried again.
         while let Err(error) = consensus.propose(&entry).await {
             tracing::debug!(%error, "waiting to commit the first entry");

@@ -61,7 +61,8 @@ impl Replica {
     pub async fn commit_while_held(&self, change: AccessChange) -> ApiResult<u64> {
         let command = Command { key: None, by: None, changes: vec![Change::Access(change)] };
         let ledger = self.applied();
-        let mut entry = Entry { stamp: ledger.stamp(), commands: vec![command] };
+        let mut entry =
+            Entry { stamp: ledger.stamp(), commands: vec![command], blind: Default::default() };
         if self.forming(&ledger).is_none() {
             // The first entry of a term tells the ledger how long it had no leader.
             entry.stamp.wall = self.time();

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tailbound_model::{JobId, Millicores, Shape, Template};
+use tailbound_model::{JobId, JobSpec, Millicores, Shape, Template};
 
 use crate::{
     Afterwards, Cause, Conflict, Declaration, Event, EventKind, FailedVersion, Host, Intent, Job,
@@ -188,6 +188,9 @@ impl Ledger {
             promoted: false,
         });
         let stage = if job.canary.is_some() { ", as a canary" } else { "" };
+        if unrouted.is_some() && self.cluster_version() >= 3 {
+            self.adopt_present_routes(id, spec);
+        }
         self.note_replica_count(id, lowered_from);
         self.recount_spec_bytes(id, bytes_before);
         let mut reason = format!("version {}{}{stage}", parent + 1, origin(*cause, restores));
@@ -207,6 +210,16 @@ impl Ledger {
         self.index_job(id);
         self.recount_claim(id);
         Ok(id)
+    }
+
+    /// The routes of `spec` were held back. No scale, restart or return to it may install them later.
+    fn adopt_present_routes(&mut self, id: JobId, spec: &JobSpec) {
+        let routes = Box::from(self.routes_of(&spec.name));
+        let job = self.job_mut(id);
+        let releases = job.good.iter_mut().chain([&mut job.current]);
+        for release in releases.filter(|it| it.is_same_program(spec)) {
+            Arc::make_mut(&mut release.spec).expose.clone_from(&routes);
+        }
     }
 
     /// Forgets the last good version that can no longer run, and those before it, so that no
@@ -314,6 +327,12 @@ impl Ledger {
         // A control stays for as long as the program that it is compared with.
         let is_same = release.spec.template == self.jobs[&id].spec().template;
         let control = self.course(&self.jobs[&id]).control.filter(|_| !is_same);
+        // Its trial ends here, and must not end as if it had passed.
+        let is_suspect =
+            !is_same && cause != Cause::Rollback && self.is_losing_to_control(&self.jobs[&id]);
+        if is_suspect {
+            self.job_mut(id).drop_template();
+        }
         self.stop_tasks(id, |task, host| {
             to_batch
                 || Some(task.id) == control && task.revision != release.revision
@@ -327,7 +346,7 @@ impl Ledger {
         let job = self.jobs[&id].clone();
         let mut in_use: Vec<u32> = self.tasks_of(&job).map(|(task, _)| task.revision).collect();
         job.live.values().for_each(|host| self.reassign(*host));
-        let good = self.is_one_to_return_to(&job, &release, cause);
+        let good = !is_suspect && self.is_one_to_return_to(&job, &release, cause);
         if good && release.spec.template != job.spec().template {
             self.hand_down_crashes(&job);
         }

@@ -43,7 +43,7 @@ impl Ledger {
     pub fn apply(&mut self, index: u64, entry: &Entry) -> Vec<Outcome> {
         // A term begins with an entry that is not the ledger's.
         let begins_term = index != self.version.index + 1;
-        self.note_outage(entry.stamp, begins_term);
+        self.note_outage(entry.stamp, entry.blind, begins_term);
         if begins_term {
             self.note_leaderless(entry.stamp);
         }

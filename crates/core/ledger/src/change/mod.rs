@@ -28,6 +28,10 @@ pub struct Entry {
     pub stamp: Stamp,
     /// Applied in order.
     pub commands: Vec<Command>,
+    /// How much older the last entry is that its leader had seen commit. A leader that has lost its
+    /// quorum goes on drafting, so an outage may have begun this long before `stamp`.
+    #[serde(default)]
+    pub blind: std::time::Duration,
 }
 
 /// Changes that are applied all together or not at all.

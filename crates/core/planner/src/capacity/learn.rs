@@ -139,7 +139,7 @@ impl<'a> Survey<'a> {
         let in_time = busy.iter().filter(|(it, (_, usage))| {
             usage.recent.tail <= 1.0 && it.budget() == BudgetState::Within
         });
-        let total = in_time.map(|(_, (_, usage))| usage.recent.rate).sum();
+        let total: f32 = in_time.map(|(_, (_, usage))| usage.common_rate()).sum();
         let held = tail <= 1.0 && most(&|it| it.budget() == BudgetState::Within);
         let pressed = most(&|it| self.is_pressed(it));
         let failing = mean(&|_, usage| usage.breach.outcomes.failed_share()) > NOTABLE;
@@ -182,7 +182,7 @@ impl<'a> Survey<'a> {
             },
             origin: if held || is_knee { Origin::Traffic } else { Origin::CpuOnly },
             at: self.ledger.stamp().steady.0,
-            total: if is_recorded { total } else { 0.0 },
+            total: if is_recorded { total.max(rate) } else { 0.0 },
             pressure: if is_recorded { pressure } else { 0.0 },
         };
         let random_arrivals = mean(&|_, usage| u8::from(usage.arrives_at_random()).into()) > 0.5;

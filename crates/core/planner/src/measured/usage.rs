@@ -23,6 +23,9 @@ const MAX_IDLE_CORES: f32 = 0.05;
 const PEAK_MEMORY: f32 = 3600.0;
 /// So many windows in a row begin or end a breach, whose windows are not mixed with others.
 const TURN_WINDOWS: u8 = 3;
+/// Replicas' rates are added up over this many windows, and their hosts' latest differ by up to the next.
+const COMMON_WINDOWS: usize = 5;
+const SKEW_WINDOWS: usize = tailbound_model::MAX_MEASUREMENT_AGE.as_secs() as usize;
 
 /// Means over windows with requests.
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,6 +67,8 @@ pub(crate) struct Usage {
     /// The latest window's work, and the rate over the last two or three.
     last: Option<Work>,
     quick_rate: f32,
+    /// The requests of each of the latest windows, the empty ones too, oldest first.
+    counts: [u32; COMMON_WINDOWS + SKEW_WINDOWS],
     in_breach: bool,
     /// The highest CPU time per request at this level, once warmed to it.
     peak_cost: f32,
@@ -79,6 +84,8 @@ impl Usage {
         let summed =
             || self.totals.then(Totals::of_second(requests, failed, missed, Quantile::P99));
         self.totals = window.totals.unwrap_or_else(summed);
+        self.counts.rotate_left(1);
+        self.counts[self.counts.len() - 1] = window.work.map_or(window.requests, |it| it.requests);
         if window.warming || window.tail == Tail::Unmeasured {
             return self;
         }
@@ -145,6 +152,13 @@ impl Usage {
         let faded = self.peak_cost + (cost - self.peak_cost) / PEAK_MEMORY;
         self.peak_cost =
             if self.samples < WARM_WINDOWS || self.cold() > 1.0 { cost } else { cost.max(faded) };
+    }
+
+    /// A rate that it served in some seconds that are the same for all replicas, so that these can be added.
+    /// [`Means::rate`] cannot: it stands still once the traffic has gone to another replica.
+    pub(crate) fn common_rate(&self) -> f32 {
+        let sums = self.counts.windows(COMMON_WINDOWS).map(|it| it.iter().map(|n| *n as f32).sum());
+        sums.fold(f32::INFINITY, f32::min) / COMMON_WINDOWS as f32
     }
 
     /// How many times cheaper its requests may yet get.

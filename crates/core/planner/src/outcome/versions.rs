@@ -76,6 +76,11 @@ pub(super) fn present<'a>(survey: &Survey<'a>, job: &'a Job, progress: &str) -> 
                 ));
             }
         }
+    } else if old.iter().any(|it| ledger.is_control(it.task))
+        && let Some(failed @ Fate::Failed(_)) = survey.lives(job, &new)
+    {
+        // The control holds the rollout's verdict back for as long as an outage lasts, but no wait.
+        return failed;
     }
     let reason = survey.canary_standing(job).map(|it| it.reason).or_else(|| job.blocked.clone());
     let because = because(reason.as_deref().or_else(|| trouble(ledger, job)));

@@ -218,7 +218,16 @@ impl Roster<'_> {
                     next.task.index == old.index
                         && matches!(self.verdict(survey, next), Verdict::Failed(_))
                 });
-            return (is_unplaced || is_down || old.index >= job.current.replicas)
+            // A newer version may have outdated the successor, which then fills no place, yet serves.
+            let is_served = self.outgoing().any(|(next, reason)| {
+                (next.task.index, *reason) == (old.index, Reason::Outdated)
+                    && next.task.id > old.task
+                    && !next.host.draining
+                    && !job.has_given_up(next.task)
+                    && self.is_serving(survey, next)
+                    && self.is_proven(survey, next)
+            });
+            return (is_unplaced || is_down || is_served || old.index >= job.current.replicas)
                 .then_some(Step::Abandon);
         }
         self.holders.get(old.index as usize)?.filter(|holder| holder.task.id == old.task)?;

@@ -32,6 +32,8 @@ const TERM: Duration = Duration::from_secs(300);
 const LAUNCH_PATIENCE: Duration = Duration::from_secs(20);
 /// A replica that exited in an outage is restarted, and has settled, this soon after it.
 const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
+/// Replicas that have exited for longer than the control may wait 30 s for their restart, and must then start.
+const RESTART_LAG: Duration = Duration::from_secs(40);
 
 /// What a control has shown.
 enum Finding {
@@ -211,8 +213,10 @@ impl Roster<'_> {
     fn has_outlasted_them(&self, survey: &Survey, control: &Replica) -> bool {
         let stints = self.filled().map(|it| survey.ledger.track(it.task).stint.min(USEFUL_LIFE));
         let delay = control.task.since.since(control.task.assigned).min(LONGEST_BACKOFF);
+        let delay = if control.task.restarts > 0 { delay.max(RESTART_LAG) } else { delay };
         let needed = (stints.max().unwrap_or_default() * 3 / 2).max(delay).max(SETTLE);
         is_heard(survey, control)
+            && !survey.is_just_after_an_outage(self.job)
             && self.stays_ready(survey, control)
             && survey.since(control.task.since) >= needed
     }

@@ -94,6 +94,11 @@ impl Survey<'_> {
         job.current.watch().since.is_some() && self.has_a_dependency_in_trouble(job, RESTARTING)
     }
 
+    /// Whether its dependencies are well, but came back so lately that its replicas may still await a restart.
+    pub(crate) fn is_just_after_an_outage(&self, job: &Job) -> bool {
+        self.excuses_crashes(job) && !self.has_a_dependency_in_trouble(job, Duration::ZERO)
+    }
+
     /// Whether a job that this one waits for is stopped or down, misses its own promise, or has been back
     /// for less than `aftermath`.
     fn has_a_dependency_in_trouble(&self, job: &Job, aftermath: Duration) -> bool {

@@ -167,6 +167,23 @@ fn no_rate_is_called_proven_on_answers_that_cannot_be_read() {
 }
 
 #[test]
+fn traffic_that_goes_to_one_replica_after_another_is_not_added_up() {
+    let mut world = World::new(2, 4.0);
+    let busy = Program { cores: 0.1, ..HEALTHY };
+    world.accept(&promising(1000, "replicas = 2"));
+    let proven = |world: &World| world.survey().capacity(world.job("web"))?.proven;
+    for host in ["h1", "h2", "h1"] {
+        world.on_host = [(host.into(), busy)].into();
+        world
+            .run_checking(40, |world| assert!(proven(world) <= Some(100.0), "{:?}", proven(world)));
+    }
+    assert_eq!(proven(&world), Some(100.0));
+    world.on_host.insert("h2".into(), busy);
+    world.run(20);
+    assert_eq!(proven(&world), Some(200.0));
+}
+
+#[test]
 fn a_changed_program_is_sized_by_the_old_one_but_neither_refused_nor_proven_by_it() {
     let mut world = measured(1, 32.0, NODE);
     world.programs.clear();

@@ -6,7 +6,7 @@ use tailbound_planner::{Fate, Request};
 
 use crate::{
     trials::{FAILING, after_a_lull, all_do, answers, change_leader, fate, program, proof, second},
-    turns::{drain, programs, serving},
+    turns::{TOLD, drain, programs, serving, tell},
     world::{HEALTHY, IDLE, Program, World},
 };
 
@@ -238,6 +238,102 @@ fn a_control_holds_up_no_drain_scale_or_deploy_and_is_explained() {
         world.run(90);
         assert!(world.ledger.is_drained(world.host(&host)));
         assert!(!programs(&world).contains(&"v1".into()));
+    }
+}
+
+#[test]
+fn a_version_that_is_replaced_while_it_loses_to_its_control_is_not_one_to_return_to() {
+    for (old, new, left) in [(HEALTHY, FAILING, "v1"), (IDLE, DOWN, "v1"), (FAILING, FAILING, "v2")]
+    {
+        for is_scaled in [false, true] {
+            let mut world = after_a_lull("promise", &["v2"]);
+            if is_scaled {
+                world.request(Request::Scale { job: "web".parse().unwrap(), replicas: 2 });
+                world.run(30);
+            }
+            world.programs.extend([("v1", old), ("v2", new), ("v3", DOWN)]);
+            until_controlled(&mut world);
+            world.run(if new.starts { 4 } else { 1 });
+            assert_eq!(program(&world), "v2");
+            world.accept("web v3; promise");
+            world.run_until(90, |world| program(world) != "v3");
+            assert_eq!(program(&world), left, "{}, {is_scaled}", new.starts);
+        }
+    }
+}
+
+#[test]
+fn a_job_whose_every_version_breaks_just_after_a_deploy_passes_no_wait_and_takes_the_first_to_mend()
+{
+    for (mended, version) in [("v1", 4), ("v2", 3)] {
+        let mut world = after_a_lull("promise; replicas = 2", &["v2"]);
+        all_do(&mut world, DOWN);
+        world.run(70);
+        assert!(matches!(fate(&world, 2), Fate::Failed(_)), "{:?}", fate(&world, 2));
+        world.request(Request::Scale { job: "web".parse().unwrap(), replicas: 1 });
+        world.run(70);
+        assert!(matches!(fate(&world, 3), Fate::Failed(_)), "{:?}", fate(&world, 3));
+        world.programs.insert(mended, HEALTHY);
+        world.run(90);
+        let job = world.job("web");
+        assert_eq!((job.current.version, job.rollout), (version, Rollout::Complete));
+        assert_eq!(programs(&world), [mended]);
+    }
+}
+
+#[test]
+fn a_version_that_exits_without_its_dependency_has_time_to_come_back_beside_a_control() {
+    for (age, lag, left) in [(0, 30, "v2"), (90, 30, "v2"), (90, 90, "v1")] {
+        let mut world = after_a_lull("promise; depends_on = ['db']", &[]);
+        world.accept("db db; class = 'reserved'");
+        world.run(10);
+        world.accept("web v2; promise; depends_on = ['db']");
+        world.run_until(45, |world| world.job("web").rollout == Rollout::Complete);
+        world.run(age);
+        world.programs.extend(["db", "v1", "v2"].map(|name| (name, DOWN)));
+        world.run(20);
+        world.programs.extend([("db", IDLE), ("v1", IDLE)]);
+        world.run(lag);
+        world.programs.insert("v2", IDLE);
+        world.run(30);
+        assert_eq!(programs(&world), [left], "{age}, {lag}");
+    }
+}
+
+#[test]
+fn an_old_version_that_fails_every_burst_sets_no_bar_and_leaves_once_the_bursts_succeed() {
+    let mut world = serving(2, "promise");
+    let bursts = |world: &mut World, count, failed, current| {
+        for _ in 0..count {
+            for (program_now, seconds) in [(answers(20, failed, 0), 1), (answers(0, 0, 0), 7)] {
+                all_do(world, program_now);
+                world.run_checking(seconds, |world| assert_eq!(program(world), current));
+            }
+        }
+    };
+    bursts(&mut world, 3, 20, "v1");
+    world.accept("web v2; promise");
+    bursts(&mut world, 75, 20, "v2");
+    assert_eq!(world.job("web").rollout, Rollout::Complete);
+    bursts(&mut world, 20, 0, "v2");
+    assert_eq!((programs(&world), proof(&world)), (vec!["v2".into()], Proof::Proved));
+}
+
+#[test]
+fn a_control_that_came_late_in_an_outage_waits_for_the_longer_backoff_of_the_others() {
+    for (lag, left) in [(30, "v2"), (50, "v1")] {
+        let mut world = after_a_lull("promise", &["v2"]);
+        world.run(90);
+        all_do(&mut world, DOWN);
+        until_controlled(&mut world);
+        world.run(2);
+        let control = world.tasks("web").pop().unwrap();
+        world.programs.insert("v1", TOLD);
+        tell(&mut world, &control, true, 3);
+        world.run(lag);
+        all_do(&mut world, IDLE);
+        world.run(30);
+        assert_eq!(programs(&world), [left], "{lag}");
     }
 }
 

@@ -113,3 +113,32 @@ fn a_scale_or_a_restart_puts_in_no_certificate_that_a_rollback_held_back() {
         }
     }
 }
+
+#[test]
+fn only_a_file_installs_a_route_that_a_rollback_held_back() {
+    let job = || "web".parse().unwrap();
+    let failing = submit("web bad; expose = { host = 'live' }");
+    for request in
+        [Request::Scale { job: job(), replicas: 2 }, Request::Restart { job: job() }, failing]
+    {
+        let mut world = World::new(1, 8.0);
+        world.programs.insert("bad", Program { starts: false, ..IDLE });
+        for (name, host) in
+            [("web v0", "old"), ("web v1", "old"), ("web v2", "live"), ("b b", "old")]
+        {
+            world.accept(&format!("{name}; expose = {{ host = '{host}' }}"));
+            world.run(15);
+        }
+        let (back, stop) = (
+            Request::Rollback { job: job(), to: None },
+            Request::Stop { job: "b".parse().unwrap() },
+        );
+        for request in [back, stop, request] {
+            assert!(matches!(world.request(request), Outcome::Accepted(_)));
+            world.run(30);
+        }
+        assert_eq!(routes(&world), ["live/ web"]);
+        assert_eq!(world.job("web").spec().template.command, ["v1"]);
+        assert_eq!(world.job("web").previous_program().unwrap().spec.template.command, ["v0"]);
+    }
+}

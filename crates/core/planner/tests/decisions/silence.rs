@@ -23,6 +23,15 @@ fn serving(hosts: u32, replicas: u32, program: Program, more: &str) -> World {
     world
 }
 
+/// They have served twice their promise.
+fn roomy(replicas: u32, more: &str) -> World {
+    let mut world =
+        serving(replicas, replicas, Program { cores: 0.02, requests: 200, ..LIGHT }, more);
+    world.programs.insert("web", LIGHT);
+    world.run(20);
+    world
+}
+
 /// What a server makes of `absences` after `before`, while it hears each host's registered agent.
 fn next(world: &World, before: &Silences, absences: Absences) -> Silences {
     let heard = |name: &HostName| Some(world.host(name.as_str()).hello.incarnation);
@@ -51,11 +60,14 @@ fn listed(world: &World, silent: usize, absence: Absence) -> usize {
 
 #[test]
 fn a_doubtful_silence_takes_only_what_the_others_are_proven_to_carry_and_never_the_last() {
-    let (light, heavy) = (serving(4, 4, LIGHT, ""), serving(4, 4, HEAVY, ""));
+    let (light, heavy) = (roomy(4, ""), serving(4, 4, HEAVY, ""));
     let counts = |world, absence| [1, 2, 4].map(|silent| listed(world, silent, absence));
     assert_eq!(counts(&light, Absence::Unclear)[..2], [3, 2]);
     assert_eq!(counts(&light, Absence::Unclear)[2], 4);
     assert_eq!(counts(&heavy, Absence::Unclear), [4, 4, 4]);
+    let untried = serving(4, 4, LIGHT, "");
+    assert_eq!(counts(&untried, Absence::Unclear), [4, 4, 4]);
+    assert_eq!(counts(&untried, Absence::Own), [3, 2, 4]);
     assert_eq!(counts(&light, Absence::Own), [3, 2, 4]);
     assert_eq!(counts(&heavy, Absence::Own), [3, 3, 4]);
     assert_eq!(counts(&light, Absence::Over), [4, 4, 4]);
@@ -63,7 +75,7 @@ fn a_doubtful_silence_takes_only_what_the_others_are_proven_to_carry_and_never_t
 
 #[test]
 fn a_silence_of_all_takes_nothing_as_it_begins_or_ends() {
-    let world = serving(4, 4, LIGHT, "");
+    let world = roomy(4, "");
     let tasks = || world.ledger.tasks_of(world.job("web"));
     let hosts: Vec<_> = tasks().map(|(_, host)| host.name().clone()).collect();
     let listed = |last: Option<Absence>, late: usize| {
@@ -79,7 +91,7 @@ fn a_silence_of_all_takes_nothing_as_it_begins_or_ends() {
 
 #[test]
 fn a_lost_host_is_not_listed_again_when_the_others_are_heard_only_through_peers() {
-    let mut world = serving(4, 4, LIGHT, "");
+    let mut world = roomy(4, "");
     let tasks = world.tasks("web");
     world.commit(Change::Host(HostChange::SetLost { host: tasks[0].host, lost: true }));
     let silences =
@@ -89,7 +101,7 @@ fn a_lost_host_is_not_listed_again_when_the_others_are_heard_only_through_peers(
 
 #[test]
 fn lost_hosts_that_a_job_has_done_without_are_listed_again_only_if_nothing_else_is() {
-    let mut world = serving(4, 4, LIGHT, "; volumes = ['data']");
+    let mut world = roomy(4, "; volumes = ['data']");
     let tasks = world.tasks("web");
     let ids = Vec::from_iter(tasks.iter().map(|task| task.id));
     for task in &tasks[..2] {
@@ -106,7 +118,7 @@ fn lost_hosts_that_a_job_has_done_without_are_listed_again_only_if_nothing_else_
 #[test]
 fn a_withdrawn_replica_is_listed_by_the_very_ledger_in_which_the_last_other_one_has_gone() {
     for absence in [Absence::Own, Absence::Unclear] {
-        let mut world = serving(2, 2, LIGHT, "");
+        let mut world = roomy(2, "");
         let (tasks, silences) = (world.tasks("web"), first_look(&world, &[absence]));
         assert_eq!(endpoints(&world, &silences), [tasks[1].id]);
         tell(&mut world, &tasks[1], false, 0);

@@ -1,6 +1,6 @@
 //! A replica that serves goes only for a proven successor or in a counted turn, and a drain tells the truth.
 
-use tailbound_ledger::{Change, Draft, HostChange, Intent, Rollout, Stamp, Task};
+use tailbound_ledger::{Change, Draft, HostChange, Intent, Rollout, Stamp, Steady, Task};
 use tailbound_model::UnixMillis;
 use tailbound_planner::Request;
 use tailbound_wire::{Phase, Report, TaskStatus};
@@ -228,6 +228,20 @@ fn a_host_is_drained_only_once_its_replacements_are_ready() {
 }
 
 #[test]
+fn a_drain_does_not_wait_for_a_restart_that_outdates_a_replacement_as_it_starts() {
+    let mut world = serving(3, "class = 'reserved'; replicas = 3");
+    let last = world.tasks("web").into_iter().find(|task| task.index == 2).unwrap();
+    let host = world.ledger.host(last.host).name().to_string();
+    drain(&mut world, &host);
+    let is_successor = |task: &Task| task.index == 2 && task.id != last.id && task.was_ready();
+    world.run_until(10, |world| world.tasks("web").iter().any(is_successor));
+    assert!(!is_drained(&world, &host));
+    world.accept("web told; class = 'reserved'; replicas = 3");
+    world.run_until(5, |world| is_drained(world, &host));
+    assert!(world.tasks("web").iter().any(is_successor));
+}
+
+#[test]
 fn a_drain_accepts_a_replica_that_keeps_its_promise_without_a_run_of_good_windows() {
     let mut world = serving(2, "promise");
     world.programs.insert("v1", Program { budget: SHAKY, ..HEALTHY });
@@ -338,6 +352,44 @@ fn nor_after_a_short_outage() {
         world.run_until(5, |world| world.tasks("web")[0].is_stopping());
         let waited = world.ledger.stamp().steady.since(stamp.steady).as_millis() as u64;
         assert_eq!(waited >= away_ms.max(1000), waits, "{waited} ms after {away_ms}");
+    }
+}
+
+#[test]
+fn an_outage_counts_from_the_last_commit_though_its_leader_drafted_entries_in_it() {
+    for (drafted, away_ms) in [([700, 1700], 6400), ([1000, 2500], 3500), ([1000, 6000], 8000)] {
+        for is_new_term in [false, true] {
+            let mut world = World::new(1, 4.0);
+            world.accept("web v1; class = 'reserved'");
+            world.run(10);
+            let (committed, Stamp { wall, steady }) = (world.ledger.clone(), world.ledger.stamp());
+            let after =
+                |ms: u64| Stamp { wall: UnixMillis(wall.0 + ms), steady: Steady(steady.0 + ms) };
+            for ms in drafted {
+                world.propose(Draft::new(committed.clone(), after(ms)));
+            }
+            let mut end = after(away_ms);
+            end.steady = if is_new_term { world.ledger.stamp().steady } else { end.steady };
+            let index = world.ledger.version().index + 1 + u64::from(is_new_term);
+            world.ledger.apply(index, &Draft::new(world.ledger.clone(), end).finish());
+            world.now = world.now + end.steady.since(steady);
+            world.measure("h1");
+            world.accept("web v2; class = 'reserved'");
+            world.run_until(20, |world| world.tasks("web")[0].is_stopping());
+            let waited = world.ledger.stamp().steady.since(end.steady).as_millis() as u64;
+            let told = format!("{waited} ms after {away_ms}, {is_new_term}");
+            assert!((away_ms..=away_ms + 1500).contains(&waited), "{told}");
+        }
+    }
+}
+
+#[test]
+fn an_idle_leaders_heartbeats_are_no_outage() {
+    let mut world = serving(1, "replicas = 1");
+    for _ in 0..5 {
+        world.now = world.now + std::time::Duration::from_millis(1100);
+        world.propose(world.draft());
+        assert!(!world.ledger.polls_may_lag());
     }
 }
 

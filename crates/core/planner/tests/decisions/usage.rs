@@ -40,7 +40,10 @@ fn reservations_count_while_there_is_no_leader_but_not_on_a_lost_host() {
     world.run(10);
     let (mut next, stamp) = (world.ledger.clone(), world.ledger.stamp());
     let stamp = Stamp { wall: UnixMillis(stamp.wall.0 + 90_000), ..stamp };
-    next.apply(next.version().index + 2, &Entry { stamp, commands: Vec::new() });
+    next.apply(
+        next.version().index + 2,
+        &Entry { stamp, commands: Vec::new(), blind: Default::default() },
+    );
     assert_eq!(next.total_use(next.team("default").unwrap()).committed_cpu, 200.0);
 
     world.silent.insert("h1".into());
