@@ -780,6 +780,13 @@ def a_rate_that_was_only_estimated(h: History) -> None:
     middle(h["proven"], lambda x: x["job"].startswith("victim"))["rate"] = 1000
 
 
+@forgery("proven_rates", "proven", "timed")
+def a_rate_that_was_only_served_late(h: History) -> None:
+    middle(h["proven"], lambda x: x["job"] == "x-timed")
+    for q in h["timed"]:
+        q["path"] = "/late"
+
+
 def forge_expectation(h: History, promise: str, what: str, got: object) -> None:
     next(e for e in h["expect"] if e["promise"] == promise and what in e["what"])["got"] = got
 
@@ -842,23 +849,29 @@ def a_hopping_breach_that_slows_nothing(h: History) -> None:
     a_hog_that_is_never_slowed(h)
 
 
-def unlisted_after_the_relays_return(h: History, spare: bool, commits: bool) -> None:
+def unlisted_after_the_relays_return(h: History, spare: bool = True, commits: bool = False, ago: float = 5) -> None:
     x = only_list(h)
     t, run = x["t1"] + 0.1, h["run"][0]
     h["endpoints"].append(dict(x, t0=t, t1=t, tasks=dict(list(x["tasks"].items())[1:])))
-    h["cond"] = [dict(node=n, what="down" if n[0] == "r" else "unheard", o0=t - 15, t0=t - 15, t1=t - 5, o1=t - 5) for n in run["relays"] + run["hosts"]]
-    h["estimate"] = [dict(t=t, each=50 if spare else 49, promised=100)]
+    span = dict(o0=t - ago - 10, t0=t - ago - 10, t1=t - ago, o1=t - ago)
+    h["cond"] = [dict(span, node=n, what="down" if n[0] == "r" else "unheard") for n in run["relays"] + run["hosts"]]
+    h["web_proven"] = [dict(t=t - 1, each=50 if spare else 49, promised=100)]
     h["write"] = [dict(granted(h, "probe"), t0=t - 2, t1=t - 1 if commits else t + 1)]
 
 
 @forgery("endpoints", "endpoints")
 def a_replica_unlisted_after_its_report_could_commit(h: History) -> None:
-    unlisted_after_the_relays_return(h, spare=True, commits=True)
+    unlisted_after_the_relays_return(h, commits=True)
 
 
 @forgery("endpoints", "endpoints")
 def a_replica_unlisted_though_the_promise_needs_it(h: History) -> None:
-    unlisted_after_the_relays_return(h, spare=False, commits=False)
+    unlisted_after_the_relays_return(h, spare=False)
+
+
+@forgery("endpoints", "endpoints")
+def a_replica_unlisted_long_after_the_relays_return(h: History) -> None:
+    unlisted_after_the_relays_return(h, ago=12)
 
 
 @forgery("tokens", "task")

@@ -62,13 +62,16 @@ def is_whole(x: Json) -> bool:
     return bool(x["misses"] and x["coverage"] == 1 and x["job"].startswith(("counter", "victim")))
 
 
-@promise("a proven rate has been served", 50)
+@promise("a proven rate has been served within the targets", 50)
 def proven_rates(r: Record, bad: Report) -> Evidence:
     for job in sorted({x["job"] for x in r.h["proven"]}):
-        sent: list[tuple[float, int]] = [(s, n["most sent"]) for s, n in clients_count(r, job).items()]
-        ends = sorted(q["t1"] for q in r.h["timed"] if job == "x-timed")  # a host's second may begin anywhere, after a step of fleet time
-        sent += [(t, bisect.bisect(ends, t + 1) - i) for i, t in enumerate(ends)]
+        seconds: list[tuple[float, int, int]] = [(s, n["most sent"], n["fewest missed"]) for s, n in clients_count(r, job).items()]
+        if job == "x-timed":  # only what was answered counts, and a host's second may begin anywhere after a step of fleet time
+            ends = sorted((q["t1"], q["path"] != "/ok") for q in r.h["timed"] if isinstance(q["got"], int))
+            spans = ((t, ends[i : bisect.bisect(ends, (t + 1, True))]) for i, (t, _) in enumerate(ends))
+            seconds = [(t, len(span), sum(missed for _, missed in span)) for t, span in spans]
+        sent = [(t, n) for t, n, missed in seconds if missed <= ALLOWED.get(job, 0.01) * n]
         for x in (x for x in r.h["proven"] if x["job"] == job):
             if x["rate"] > (most := max((n for t, n in sent if t < x["t"]), default=0)):
-                bad(f"{job} is proven at {x['rate']} a second {r.at(x['t'])}, and no second had over {most}")
+                bad(f"{job} is proven at {x['rate']} a second {r.at(x['t'])}, and no second within its targets had over {most}")
     return len(r.h["proven"]), f"{len(r.h['proven'])} answers; the last were { ({x['job']: x['rate'] for x in r.h['proven']}) }"

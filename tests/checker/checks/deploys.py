@@ -7,6 +7,8 @@ from record import AGENT, SILENT, Json, Record, Report, ok
 
 from checks.registry import Evidence, promise
 
+RELAY_RETURN = 11  # 4 s for the last host to connect again, and the 7 s after which a silence is a host's own
+
 
 @promise("deploys, rollbacks and drains lose nothing", 4)
 def deploys(r: Record, bad: Report) -> Evidence:
@@ -96,6 +98,9 @@ def endpoints(r: Record, bad: Report) -> Evidence:
     def uncommitted(returned: float, x: Json) -> bool:
         return not any(ok(w["status"]) and returned + 1 < w["t0"] and w["t1"] < x["t0"] - 0.5 for w in r.writes)
 
+    def relay_outages(host: str, t0: float, t1: float) -> list[Json]:
+        return [c for c in r.during(host, ("unheard",), t0, t1) if all(r.during(relay, ("down",), c["t0"], c["t0"]) for relay in r.run["relays"])]
+
     def overdue(host: str, x: Json) -> bool:
         return any(abs(y["t0"] - x["t0"]) < 2 and (y["hosts"][host][2] or 0) > 3000 for y in r.h["hosts"])
 
@@ -107,12 +112,12 @@ def endpoints(r: Record, bad: Report) -> Evidence:
                     return "its host was silent"
                 if uncommitted(t1, x):
                     return "no server could commit its returning host's report"
-        estimate = min(r.h["estimate"], key=lambda y: abs(y["t"] - x["t0"]), default=None)
-        if estimate and len(x["tasks"]) * estimate["each"] >= estimate["promised"]:
-            if any(c["t1"] < x["t0"] and uncommitted(c["t1"], x) for c in r.during(host, ("unheard",), 0, x["t0"])):
-                return "the others could carry the promise, and no server could commit its host's report after the relays' return"
+        proof = max((y for y in r.h["web_proven"] if y["t"] < x["t1"]), key=lambda y: y["t"], default=None)
+        if proof and len(x["tasks"]) * proof["each"] >= proof["promised"]:
+            if any(c["t1"] < x["t0"] and uncommitted(c["t1"], x) for c in relay_outages(host, x["t0"] - RELAY_RETURN, x["t0"])):
+                return "the others were proven to carry the promise, and no server could commit its host's report after the relays' return"
             if r.during(r.run["relays"], ("deaf",), x["t0"] - 2, x["t0"] - 2) and overdue(host, x):
-                return "the others could carry the promise, and split relays kept its host's reports from a server"
+                return "the others were proven to carry the promise, and split relays kept its host's reports from a server"
         if r.during(r.run["relays"], ("slow",), x["t0"] - 4, x["t0"] - 2) and overdue(host, x):
             return "its host's reports were held up in slow relays"
         reads = [y["hosts"] for y in r.h["hosts"] if x["t0"] - 2 < y["t0"] < x["t1"] + 1]  # a server that has had no measurement shows no age

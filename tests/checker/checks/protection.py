@@ -88,7 +88,8 @@ def floor_ends(r: Record, bad: Report) -> Evidence:
             free[b["host"], b["t"]].append(b["free"])
     for (host, t), jobs in free.items():
         if len(jobs) >= 4 and not any(jobs) and not searching(host, t):
-            bad(f"every job on {host} was still held 9 to 14 s after a breach had ended {r.at(t)}")
+            caps = Counter(why for s in r.samples if t - 5 < s["t"] < t for pid, why in s["caps"].items() if r.procs[int(pid)]["host"] == host)
+            bad(f"every job on {host} was still slow 9 to 14 s after a breach had ended, under the limits {dict(caps)} {r.at(t)}")
     return len(free), f"{len(free)} calm spells"
 
 

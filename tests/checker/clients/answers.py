@@ -41,7 +41,7 @@ class AnswerClients(RouterClients):
         job = job or random.choice([*MEASURED, "web"])
         status, body, _ = self.attempt("read", "GET", f"/v1/jobs/{job}/capacity")
         if status == 200 and job == "web":
-            self.log("estimate", t=now(), each=(body["rate"]["low"] or 0) / max(1, body["serving"]), promised=body["promised_rate"])
+            self.log("web_proven", t=now(), each=(body.get("proven_rate") or 0) / max(1, body["serving"]), promised=body["promised_rate"])
         elif status == 200 and body.get("proven_rate"):
             self.log("proven", job=job, t=now(), rate=body["proven_rate"])
 

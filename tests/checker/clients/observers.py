@@ -26,7 +26,7 @@ def witness(c: Cluster) -> None:
     known: dict[str, tuple[str, int, int]] = {}
     foreign: set[str] = set()
 
-    def held(pid: str, state: str) -> str | None:
+    def held(pid: str, state: str, but: str = "") -> str | None:
         if state == "T":
             return "stopped"
         for line in read(f"/proc/{pid}/cgroup").split():
@@ -41,13 +41,14 @@ def witness(c: Cluster) -> None:
             while "tailbound-" in path:
                 for name, free in files.items():
                     with contextlib.suppress(OSError):
-                        if (value := read(f"{top}{path}/{name}").split("\n")[0].split(" ")[0]) != free:
+                        if name != but and (value := read(f"{top}{path}/{name}").split("\n")[0].split(" ")[0]) != free:
                             return f"{name}={value}"
                 path = os.path.dirname(path)
         return None
 
     for n in itertools.count():
         t, pids, live, use, holds = now(), set(filter(str.isdigit, os.listdir("/proc"))), [], {}, {}
+        caps: dict[int, str | None] = {}
         foreign &= pids
         for pid in set(known) - pids:
             del known[pid]
@@ -65,13 +66,15 @@ def witness(c: Cluster) -> None:
                     continue
                 job, _, me = known[pid]
                 live.append(me)
+                if job.startswith("hog") and n % 5 == 0:
+                    caps[me] = held(pid, stat[0], but="cpu.idle")
                 if job.startswith("hog-cpu"):
                     use[me] = int(read(f"/proc/{pid}/schedstat").split()[0])
                 elif job.startswith("hog"):
                     use[me] = int(read(f"/proc/{pid}/io").split()[3])
                 elif job.startswith(("web", "victim", "counter", "anchor", "x-timed", "x-store")) and n % 2 and (why := held(pid, stat[0])):
                     holds[me] = why
-        c.log("sample", t=t, t1=now(), live=live, use=use, held=holds)
+        c.log("sample", t=t, t1=now(), live=live, use=use, held=holds, caps=caps)
         sleep(max(0, t + 0.2 - now()))
 
 
