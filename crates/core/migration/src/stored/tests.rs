@@ -41,7 +41,10 @@ fn assert_same_upgrade(mut servers: [Stored; 2], name: &str) {
     let now = servers[0].ledger();
     assert_whole(&then, now);
 
-    let (index, next) = (now.version().index + 1, Entry { stamp: now.stamp(), commands: vec![] });
+    let (index, next) = (
+        now.version().index + 1,
+        Entry { stamp: now.stamp(), commands: vec![], blind: Default::default() },
+    );
     for server in &mut servers {
         server.ledger_mut().apply(index, &next);
         server.ledger().audit().unwrap();
@@ -243,7 +246,7 @@ fn a_task_that_format_3_gave_secrets_on_a_host_without_root_stays_there() {
         let commands = vec![tailbound_ledger::Change::Access(change).into()];
         later.apply(
             later.version().index + 1,
-            &tailbound_ledger::Entry { stamp: later.stamp(), commands },
+            &tailbound_ledger::Entry { stamp: later.stamp(), commands, blind: Default::default() },
         );
         let told = later.assignment(host).tasks.into_values().next().unwrap();
         assert_eq!(told.secrets.len(), secrets);
