@@ -267,7 +267,7 @@ impl Books {
                     (asked.into_iter().map(done).collect(), holds.is_none());
                 receipts.push(Receipt { host: name.clone(), heard, done, is_for_each_server });
             }
-            host.calls.forget_ended(&unsettled);
+            host.calls.forget_settled(&unsettled);
             host.starts.retain(|start| age.saturating_sub(start.heard) <= MEMORY);
             host.debts.forget_before(now_second.saturating_sub(MEMORY));
             !host.starts.is_empty() || !host.debts.is_empty()

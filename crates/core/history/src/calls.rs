@@ -1,7 +1,7 @@
 //! The jobs that a host's router calls. The ledger knows neither those nor the gateways, so the books keep their lives.
 
 use serde::{Deserialize, Serialize};
-use tailbound_feed::callee_of;
+use tailbound_feed::{called, callee_of};
 use tailbound_model::JobId;
 
 use crate::Life;
@@ -13,7 +13,8 @@ const TRUSTED_SECONDS: u64 = 300;
 pub(crate) struct Calls {
     /// The second that the host's newest delta closed.
     last: u64,
-    /// Each job's number, its first second, and the second after its last once a later one has been closed without it.
+    /// Each job, its first second or 0 once that is settled, and the second after its last once a later one has been
+    /// closed without it. Each seal writes these for every host, so the numbers are kept small.
     lives: Vec<(JobId, u64, Option<u64>)>,
 }
 
@@ -25,7 +26,7 @@ impl Calls {
         }
         // A new agent may not have heard from the router yet, so the seconds up to its first are still owed.
         let end = self.last.saturating_add(TRUSTED_SECONDS).min(second.saturating_add(1));
-        let mut new = Vec::from_iter(jobs.iter().copied().filter(|job| callee_of(*job).is_some()));
+        let mut new = Vec::from_iter(jobs.iter().copied().filter_map(callee_of));
         new.sort_unstable();
         let mut is_known = vec![false; new.len()];
         for (job, start, ended) in self.lives.iter_mut().filter(|life| life.2.is_none()) {
@@ -41,13 +42,30 @@ impl Calls {
 
     pub fn lives(&self) -> impl Iterator<Item = Life> {
         let presumed = self.last.saturating_add(TRUSTED_SECONDS);
-        self.lives
-            .iter()
-            .map(move |&(job, start, end)| Life { job, seconds: start..end.unwrap_or(presumed) })
+        self.lives.iter().map(move |&(job, start, end)| Life {
+            job: called(job),
+            seconds: start..end.unwrap_or(presumed),
+        })
     }
 
-    /// Keeps the ended lives only if they reach into the `unsettled` seconds, or just beyond.
-    pub fn forget_ended(&mut self, unsettled: &std::ops::RangeInclusive<u64>) {
+    /// Keeps the ended lives only if they reach into the `unsettled` seconds, or just beyond, and no earlier start.
+    pub fn forget_settled(&mut self, unsettled: &std::ops::RangeInclusive<u64>) {
         self.lives.retain(|(.., end)| end.is_none_or(|end| unsettled.contains(&end)));
+        self.lives.iter_mut().filter(|it| it.1 <= *unsettled.start()).for_each(|it| it.1 = 0);
     }
+}
+
+#[test]
+fn a_settled_call_takes_few_bytes_and_a_new_one_keeps_its_start() {
+    let (mut calls, now) = (Calls::default(), 1_800_000_000);
+    let jobs = |count: u64| Vec::from_iter((10_000..10_000 + count).map(JobId).map(called));
+    calls.handle_closed(&(now - 10, jobs(20)), true);
+    calls.handle_closed(&(now - 1, jobs(21)), true);
+    calls.forget_settled(&(now - 3..=now));
+    let owed = |second| {
+        Vec::from_iter(calls.lives().filter(|it| it.seconds.contains(&second)).map(|it| it.job))
+    };
+    assert_eq!([now - 3, now - 2, now - 1].map(owed), [jobs(20), jobs(20), jobs(21)]);
+    let bytes = tailbound_codec::encode(&calls).len();
+    assert!(bytes <= 21 * 7, "{bytes}");
 }

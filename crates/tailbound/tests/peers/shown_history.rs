@@ -184,13 +184,15 @@ async fn a_restore_keeps_the_history_that_its_folder_has_from_after_the_backup()
     let backup = cluster.dir().join("backup");
     fs::write(&backup, cluster.client().snapshot().await.unwrap()).unwrap();
     let from = first_whole(&cluster).await;
-    let counts = until_whole(cluster.client(), from..from + 3).await;
+    let before = until_whole(cluster.client(), from..from + 3).await;
 
     cluster.signal(SERVER, rustix::process::Signal::TERM).unwrap();
     eventually("the server's end", async || cluster.reap().pop()).await;
     let flags = ["--restore", backup.to_str().unwrap(), "--keep-authority"];
     assert!(common::run_offline(&cluster, SERVER, &flags).status.success());
     cluster.restart(SERVER).unwrap();
-    first_whole(&cluster).await;
-    assert_eq!(until_whole(cluster.client(), from..from + 3).await, counts);
+    assert_eq!(until_whole(cluster.client(), from..from + 3).await, before);
+    let now = clock::wall().seconds();
+    let later = async || counts(&cluster, now).await.ok().filter(|shown| shown.len() > 2);
+    eventually("later seconds", later).await;
 }
