@@ -12,6 +12,7 @@ mod memory;
 mod suggestions;
 mod terminal;
 mod tools;
+mod watch;
 
 use std::{ffi::OsString, process::ExitCode};
 
@@ -46,6 +47,10 @@ struct Program {
 enum Command {
     /// Watch a promise be admitted, disturbed by batch work and protected, on this machine
     Demo(demo::Options),
+    /// Judge a promise for a service that already runs, with no cluster, and protect it from batch work
+    Watch(watch::Options),
+    /// Put back the limits that a killed `watch` has left
+    Unthrottle(watch::Unthrottle),
     /// Run a local cluster in the foreground
     Dev(dev::Options),
     #[command(flatten)]
@@ -116,6 +121,8 @@ fn run(command: Command, json: bool) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(options) => Ok(conclude(block_on(demo::run(options)), json)),
         Command::Dev(options) => Ok(conclude(block_on(dev::run(options)), json)),
+        Command::Watch(options) => Ok(conclude(block_on(watch::run(options)), json)),
+        Command::Unthrottle(options) => Ok(conclude(options.run(), json)),
         Command::Files(command) => Ok(conclude(files::run(command), json)),
         Command::Client(command) => Ok(conclude(block_on(cli::run(command)), json)),
         Command::Exec(command) => Ok(match block_on(command.run()) {

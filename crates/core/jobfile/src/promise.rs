@@ -10,7 +10,7 @@ use crate::{
 const EXAMPLE: &str = "p99 under 25 ms at 8,000 requests per second";
 
 /// Reads a promise in its long or short form. The error gives the cause and the fix.
-pub(crate) fn parse_promise(text: &str) -> Result<Promise, String> {
+pub fn parse_promise(text: &str) -> Result<Promise, String> {
     let promise = sentence(&mut Scanner::new(text))
         .map_err(|cause| format!("{cause}; a promise reads \"{EXAMPLE}\""))?;
     for pair in promise.targets.windows(2) {

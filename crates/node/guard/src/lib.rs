@@ -29,6 +29,7 @@ mod inner;
 mod knobs;
 mod listing;
 mod locks;
+mod lone;
 mod meters;
 mod network;
 mod opening;
@@ -46,6 +47,7 @@ mod stash;
 mod timing;
 
 pub use handle::{Config, Eviction, Guard, Stats, Ticked, Watched};
+pub use lone::{Lone, Observed};
 pub use register::Registered;
 pub use standby::stand_by;
 pub use stash::{Stashed, remove_stash};

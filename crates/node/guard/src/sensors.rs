@@ -203,7 +203,7 @@ impl Sensors {
         if !ports.is_empty() {
             let id = watched.key.task;
             let is_new = !self.is_adopting && now.since(task.started) < YOUNG;
-            self.timing.watch(&task.group, &ports, service.limits(), &task.spans, is_new);
+            self.timing.watch(&task.group, &ports, service.limits(), task.spans.patterns(), is_new);
             self.timing.listens(id, &self.network.listening(ports));
         }
     }
@@ -427,7 +427,7 @@ impl Sensors {
                     &task.group,
                     &service.ports(),
                     service.limits(),
-                    &task.spans,
+                    task.spans.patterns(),
                     false,
                 );
             }

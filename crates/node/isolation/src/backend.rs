@@ -112,6 +112,11 @@ pub(crate) trait Backend: Debug + Send + Sync {
     fn set_frozen(&self, job: Option<JobId>, frozen: bool) -> Result<()>;
     fn set_cpus(&self, job: Node, cpus: &CpuSet) -> Result<()>;
 
+    /// Whether a stop signal may stand in for a freeze.
+    fn may_signal(&self) -> bool {
+        true
+    }
+
     /// Like `pids`, but may be a second old if that is cheaper.
     fn recent_pids(&self, task: TaskKey) -> Result<Vec<u32>> {
         self.pids(task)

@@ -19,6 +19,14 @@ impl CpuSet {
         Ok(Self((0..thread::CpuSet::MAX_CPU).filter(|&cpu| mask.is_set(cpu)).collect()))
     }
 
+    /// The CPUs that any of these processes may run on, unless all have gone.
+    pub fn of_processes(pids: &[u32]) -> Option<Self> {
+        let mask = |&pid: &u32| thread::sched_getaffinity(thread::Pid::from_raw(pid as i32)).ok();
+        let masks = Vec::from_iter(pids.iter().filter_map(mask));
+        let is_used = |&cpu: &usize| masks.iter().any(|mask| mask.is_set(cpu));
+        (!masks.is_empty()).then(|| Self((0..thread::CpuSet::MAX_CPU).filter(is_used).collect()))
+    }
+
     /// How many CPUs there are.
     pub fn count(&self) -> usize {
         self.0.len()

@@ -203,6 +203,9 @@ impl JobGroup {
         tasks: impl IntoIterator<Item = TaskId>,
         stopped: bool,
     ) -> Result<()> {
+        if !self.host.backend.may_signal() {
+            return Ok(());
+        }
         let signal = if stopped { Signal::STOP } else { Signal::CONT };
         let keys = tasks.into_iter().map(|task| TaskKey { task, job: self.job, committed: false });
         try_all(keys.map(|key| signal_all(&self.host.backend.recent_pids(key)?, signal)))

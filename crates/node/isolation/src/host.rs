@@ -89,6 +89,12 @@ impl Isolation {
         Self::with(Arc::new(processes), cpus, config)
     }
 
+    /// A host of one service and some best-effort cgroups, which other programs started. This changes nothing.
+    pub fn lent(groups: Arc<crate::Lent>, cpus: CpuSet) -> Self {
+        let topology = Arc::new(Mutex::new(Topology::read(&cpus)));
+        Self { backend: groups, egress: None, shaper: None, topology, cpus }
+    }
+
     fn with(backend: Arc<dyn Backend>, cpus: CpuSet, config: &Config) -> Result<Self> {
         let (egress, shaper) = match (Egress::open(backend.clone()).map(Arc::new), &config.link) {
             (egress, None) => (egress.inspect_err(|error| tracing::debug!(%error)).ok(), None),

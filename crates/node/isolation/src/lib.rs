@@ -42,6 +42,7 @@ mod writes;
 
 pub use accepted::{Accepted, Closings};
 pub use brand::Brand;
+pub use cgroup::{Lent, NamedCgroup, Undo};
 pub use counters::{Receivers, RunQueue, RunQueueCounter};
 pub use cpuset::CpuSet;
 pub use dirty::{DirtyFiles, Flush};
@@ -54,6 +55,7 @@ pub use joiner::{Invitation, Joiner};
 pub use link::Link;
 pub use mount_table::mount_points;
 pub use nat::{Ends, Nat, Redirect};
+pub use process::{started, with_descendants};
 pub use qdisc::{Qdisc, Qdiscs};
 pub use rustix::process::Signal;
 pub use sockets::{Call, Socket, SocketId, Sockets, ephemeral_ports, socket_inodes, tcp_sockets};

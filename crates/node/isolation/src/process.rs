@@ -50,7 +50,7 @@ pub(crate) struct Stat {
     zombie: bool,
     session: u32,
     /// Its own and that of the children that it has waited for.
-    cpu_time: Duration,
+    pub cpu_time: Duration,
     pub started: Duration,
     resident_pages: u64,
 }
@@ -276,7 +276,13 @@ fn take_census(brand: Brand) -> Census {
     census
 }
 
-fn with_descendants(mut family: Vec<u32>) -> Vec<u32> {
+/// When a live process started, which tells it from a later one with its id.
+pub fn started(pid: u32) -> Option<Duration> {
+    Stat::of(pid).filter(|stat| !stat.zombie).map(|stat| stat.started)
+}
+
+/// These processes, and all beneath them. It reads every process on the machine.
+pub fn with_descendants(mut family: Vec<u32>) -> Vec<u32> {
     let all = numbered("/proc", "").into_iter().take_while(|_| !family.is_empty());
     let parents =
         Vec::from_iter(all.filter_map(|pid| Some((pid as u32, Stat::of(pid as u32)?.parent))));

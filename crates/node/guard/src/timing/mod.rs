@@ -20,7 +20,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tailbound_isolation::{Nat, Receivers, Sockets, Stacked, Tap, TaskGroup};
 use tailbound_model::{Mono, TaskId};
-use tailbound_requests::{Legacy, Limits, Ports, Segment, Traffic};
+use tailbound_requests::{Legacy, Limits, Patterns, Ports, Segment, Traffic};
 use tailbound_transport::{clock, vital};
 use tokio::sync::oneshot;
 
@@ -29,7 +29,6 @@ use crate::{
     handover::Legacies,
     inner::{Caller, Inner},
     redirects::{Door, Redirects, find_doors},
-    spans::Spans,
 };
 
 /// A ring is to hold the packets of this long, in case the thread waits for a CPU.
@@ -307,10 +306,9 @@ impl Timing {
         task: &TaskGroup,
         ports: &[u16],
         limits: Limits,
-        spans: &Spans,
+        patterns: &Arc<Patterns>,
         is_new: bool,
     ) {
-        let patterns = spans.patterns();
         let mut state = self.0.state.lock();
         let begin = || Watch::new(task, Ports::new(limits, patterns.clone()), is_new);
         let watch = state.tasks.entry(task.key().task).or_insert_with(begin);

@@ -1,12 +1,15 @@
 //! The cgroup back end. Each controller is used through v2 where it is offered there, and through
 //! v1 otherwise, so pure and hybrid layouts take the same code.
 
+mod lent;
 mod memory;
 mod mounts;
+mod named;
 mod pids;
 mod setup;
 #[cfg(test)]
 mod tests;
+mod undo;
 mod usage;
 
 use std::{
@@ -17,10 +20,13 @@ use std::{
     time::Duration,
 };
 
+pub use lent::Lent;
 pub(crate) use mounts::{Base, in_v1, on_disks};
+pub use named::NamedCgroup;
 use parking_lot::Mutex;
 pub(crate) use setup::bases_at;
 use tailbound_model::{JobId, Memory, Millicores, Resources};
+pub use undo::Undo;
 
 use crate::{
     CpuSet, Error, Joiner, Knobs, Result, TaskKey,

@@ -20,6 +20,8 @@ pub(crate) struct Base {
     /// What best-effort work goes beneath: `dir`, unless the operator has named another cgroup.
     pub batch: PathBuf,
     pub v2: bool,
+    /// Whether `dir` is one cgroup of another program's, which stands for every node.
+    pub is_whole: bool,
 }
 
 impl Base {
@@ -29,7 +31,7 @@ impl Base {
     }
 
     pub fn path(&self, node: Node, key: &str) -> PathBuf {
-        node.path(self.above(node), key)
+        if self.is_whole { self.dir.clone() } else { node.path(self.above(node), key) }
     }
 }
 
@@ -64,7 +66,7 @@ pub(super) fn find(
             named.filter(|_| !class.path(&usual, key).exists()).unwrap_or(usual)
         };
         let dir = choose(Node::COMMITTED, Path::new(point).join(below));
-        Some(Base { batch: choose(Node::BATCH, dir.clone()), dir, v2 })
+        Some(Base { batch: choose(Node::BATCH, dir.clone()), dir, v2, is_whole: false })
     })
 }
 
