@@ -28,6 +28,13 @@ pub struct Choice {
     pub cgroup: Option<PathBuf>,
 }
 
+impl Choice {
+    /// Why it names no one service just now, if that is so.
+    pub fn absence(&self) -> Option<Mistake> {
+        Service::find(self).err()?.downcast().ok()
+    }
+}
+
 /// A process, which a later one with its id is not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Process {

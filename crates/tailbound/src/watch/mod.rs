@@ -14,6 +14,9 @@ use crate::{
     terminal::{self, Live, note, say, say_json_line, words::counted},
 };
 
+/// A search may read every process on the machine.
+const SEARCH_EVERY: Duration = Duration::from_secs(2);
+
 const AFTER_HELP: &str = "\
 Example:
   sudo tailbound watch --port 8080 --promise \"p99 under 25 ms at 500 rps\"
@@ -47,6 +50,9 @@ pub struct Options {
     /// Really throttle that batch work
     #[arg(long, requires = "batch")]
     enforce: bool,
+    /// Wait for the service to listen, if it does not yet
+    #[arg(long)]
+    wait: bool,
     /// End after this long [default: at Ctrl-C]
     #[arg(long = "for", visible_alias = "duration", value_name = "TIME", value_parser = tailbound_jobfile::parse_duration)]
     length: Option<Duration>,
@@ -98,9 +104,24 @@ fn failure(error: anyhow::Error) -> Failure {
     if error.is::<Mistake>() { Failure::bad_input(error.to_string()) } else { error.into() }
 }
 
+fn unknown(reason: &str) -> Failure {
+    Failure::new(Exit::Unknown, "unknown", reason)
+}
+
+/// Any other error than the service's absence is left for the start to report.
+async fn until_found(service: &Choice) {
+    let mut told = String::new();
+    while let Some(Mistake(reason)) = service.absence() {
+        if std::mem::replace(&mut told, reason) != told {
+            note(format!("Waiting: {told}"));
+        }
+        tokio::time::sleep(SEARCH_EVERY).await;
+    }
+}
+
 pub async fn run(options: Options) -> Outcome {
     daemon::raise_file_limit()?;
-    let stop = daemon::stop_signal()?;
+    let mut stop = std::pin::pin!(daemon::stop_signal()?);
     let (latest, shown) = tokio::sync::watch::channel(None::<Report>);
     if let Some(address) = options.metrics {
         let render = move || shown.borrow().as_ref().map(render_metrics).unwrap_or_default();
@@ -108,8 +129,19 @@ pub async fn run(options: Options) -> Outcome {
     }
     let Options { json, quiet, length, .. } = options;
     let mut live = Live::open().filter(|_| !json && !quiet && options.command.is_empty());
+    let service = Choice { ports: options.port, pid: options.pid, cgroup: options.cgroup };
+    if options.enforce {
+        // What an earlier watch has left cannot wait for the service.
+        let _told_at_the_start = Undo::sweep(&options.state.state_dir);
+    }
+    if options.wait {
+        tokio::select! {
+            () = &mut stop => return Err(unknown("the service never listened")),
+            () = until_found(&service) => {}
+        }
+    }
     let mut watch = Watch::start(Config {
-        service: Choice { ports: options.port, pid: options.pid, cgroup: options.cgroup },
+        service,
         promise: options.promise.clone(),
         exclude: options.exclude,
         batch: options.batch,
@@ -150,9 +182,7 @@ pub async fn run(options: Options) -> Outcome {
     match (last.total.verdict, status.filter(|status| !status.success())) {
         (Verdict::Missed, _) => Err(Failure::new(Exit::Failed, "missed", "the promise was missed")),
         (_, Some(status)) => Err(anyhow::anyhow!("the command failed ({status})").into()),
-        (Verdict::Unknown, _) => {
-            Err(Failure::new(Exit::Unknown, "unknown", view::why_unknown(&last.total)))
-        }
+        (Verdict::Unknown, _) => Err(unknown(view::why_unknown(&last.total))),
         (Verdict::Kept, None) => Ok(()),
     }
 }

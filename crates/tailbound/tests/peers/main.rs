@@ -32,4 +32,5 @@ mod shown_history;
 mod stale_copy;
 mod tap;
 mod unknown;
+mod watch;
 mod watching;
