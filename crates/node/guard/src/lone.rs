@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc, thread, time::Duration};
 
-use tailbound_controller::{Controller, Guaranteed, Reading, ServiceReading, Unused, Use};
+use tailbound_controller::{Controller, Guaranteed, Reading, ServiceReading, TICK, Unused, Use};
 use tailbound_isolation::{Isolation, Lent, Tap, TaskGroup};
 use tailbound_model::{JobId, Measure, Mono, SpanFilter, WINDOW};
 use tailbound_requests::{Clocks, Limits, Meter, Patterns, Records, Traffic};
@@ -126,7 +126,7 @@ impl Lone {
     pub fn tick(&mut self) -> Observed {
         let now = clock::now();
         let elapsed = now.since(std::mem::replace(&mut self.last_tick, now));
-        let round = Some(now.since(self.last_round)).filter(|it| *it >= WINDOW - elapsed / 2);
+        let round = Some(now.since(self.last_round)).filter(|it| *it + TICK / 2 >= WINDOW);
         if round.is_some() {
             self.last_round = now;
             self.restraints.iter_mut().for_each(|it| it.renew(&self.lent));

@@ -28,6 +28,7 @@ watch or the command failed.";
 #[derive(clap::Args)]
 #[command(after_help = AFTER_HELP)]
 #[command(group(ArgGroup::new("service").required(true).multiple(true).args(["port", "pid", "cgroup"])))]
+#[command(group(ArgGroup::new("work").multiple(true).args(["batch", "command"])))]
 pub struct Options {
     /// The TCP port that the service listens on, here or in a container. Repeat it for more
     #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u16).range(1..))]
@@ -48,7 +49,7 @@ pub struct Options {
     #[arg(long, value_name = "CGROUP")]
     batch: Vec<PathBuf>,
     /// Really throttle that batch work
-    #[arg(long, requires = "batch")]
+    #[arg(long, requires = "work")]
     enforce: bool,
     /// Wait for the service to listen, if it does not yet
     #[arg(long)]

@@ -3,12 +3,17 @@
 use std::{
     collections::BTreeMap,
     path::PathBuf,
-    sync::mpsc::{self, RecvTimeoutError},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread,
     time::Duration,
 };
 
-use tailbound_isolation::{Config, Isolation, JobGroup, TaskKey, started, with_descendants};
+use tailbound_isolation::{
+    Config, Isolation, JobGroup, Lent, NamedCgroup, TaskKey, Undo, started, with_descendants,
+};
 use tailbound_model::{JobId, Memory, Millicores, Resources, TaskId};
 
 use super::*;
@@ -94,12 +99,10 @@ impl Machine {
             .await
     }
 
-    /// A watch that has brought the floor, at a moment when the job is frozen.
+    /// A watch that throttles, at a moment when the job is frozen.
     async fn throttled(&self) -> Watching {
         let watch = self.watch(BROKEN, &["--batch", &self.cgroup, "--enforce"]).await;
-        watch
-            .until("the floor", |it| it["events"].to_string().contains("two windows in a row"))
-            .await;
+        watch.until("a throttle", |it| it["batch"][0]["throttled"] == true).await;
         eventually("a freeze", async || self.is_frozen().then_some(())).await;
         watch
     }
@@ -234,4 +237,32 @@ async fn a_command_runs_as_batch_work_and_does_not_outlive_the_watch() {
     drop(watch);
     let is_over = || started(command).is_none() && machine.records() == 0;
     eventually("the command and its cgroups to go", async || is_over().then_some(())).await;
+}
+
+#[tokio::test]
+async fn each_knob_only_tightens_and_is_put_back() {
+    let machine = Machine::start("knobs").await;
+    let (own, undo) =
+        (machine.settings(), Arc::new(Undo::begin(machine.state.path(), Vec::new()).unwrap()));
+    let jobs = vec![(NamedCgroup::find(machine.cgroup.as_ref()).unwrap(), true)];
+    let lent = Arc::new(Lent::new(Vec::new(), jobs, Some(undo.clone())));
+    let job = Isolation::lent(lent.clone(), machine.host.cpus().clone()).batch_job(JobId(1));
+    job.set_cpu_quota(Some(Millicores(900))).and(job.set_stopped([TaskId(1)], true)).unwrap();
+    machine.until_back_to(&own).await;
+
+    let knobs: [&dyn Fn(bool) -> tailbound_isolation::Result<()>; 3] = [
+        &|on| job.set_cpu_quota(on.then_some(Millicores(200))),
+        &|on| job.set_disk_rate(on.then_some(1 << 20)),
+        &|on| job.set_frozen(on),
+    ];
+    for set in knobs {
+        for on in [true, true, false] {
+            set(on).unwrap();
+            assert_eq!(machine.settings() == own, !on);
+        }
+    }
+    knobs.iter().try_for_each(|set| set(true)).and(lent.lower_priority()).unwrap();
+    undo.end().unwrap();
+    knobs.iter().try_for_each(|set| set(true)).unwrap();
+    assert_eq!(machine.settings(), own);
 }
