@@ -97,7 +97,7 @@ pub fn summary(report: &Report, promise: &Promise) -> Vec<Text> {
             grouped(*peak_rate)
         ));
     }
-    say(format!("Room for batch work: {}, on average", room(total, report.cpus)));
+    say(format!("Mean room for batch work: {}", room(total, report.cpus)));
     for job in &report.batch {
         let verb = if job.enforced { "was" } else { "would have been" };
         let Batch { cgroup, cpu_seconds, throttled_seconds, .. } = job;
@@ -152,7 +152,9 @@ fn period(period: &Period) -> Text {
 }
 
 fn room(period: &Period, cpus: usize) -> String {
-    format!("{} of {}", cores(period.room_cores), counted(cpus, "CPU"))
+    let is_barred = period.room_cores == 0.0 && period.verdict == Verdict::Missed;
+    let reason = if is_barred { " while it misses" } else { "" };
+    format!("{} of {}{reason}", cores(period.room_cores), counted(cpus, "CPU"))
 }
 
 fn batch_now(job: &Batch) -> String {

@@ -18,7 +18,12 @@ fn a_quota_is_read_in_both_layouts_and_none_is_no_limit() {
 #[test]
 fn a_job_weighs_what_its_replicas_do_together_even_if_one_is_marked_idle() {
     let dir = tempfile::tempdir().unwrap();
-    let base = mounts::Base { dir: dir.path().into(), batch: dir.path().into(), v2: true };
+    let base = mounts::Base {
+        dir: dir.path().into(),
+        batch: dir.path().into(),
+        v2: true,
+        is_whole: false,
+    };
     let bases = [Controller::Members, Controller::Cpu].map(|it| (it, base.clone())).into();
     let cgroups = Cgroups {
         key: "k".into(),

@@ -117,7 +117,7 @@ async fn postgres_is_counted_on_a_connection_that_was_open_before() {
         psql
     };
     let answers =
-        async || psql().arg("-cselect 1").output().unwrap().status.success().then_some(());
+        async || psql().args(["-c", "select 1"]).output().unwrap().status.success().then_some(());
     eventually("PostgreSQL to answer", answers).await;
     drop(held);
     let mut client = cli::Going::piped(psql());
