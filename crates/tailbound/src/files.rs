@@ -24,6 +24,8 @@ pub enum Command {
         #[arg(long)]
         batch: bool,
     },
+    /// Write job files from a Compose file or Kubernetes manifests
+    Import(crate::import::Options),
     /// Check job files without a cluster
     Validate {
         #[command(flatten)]
@@ -39,6 +41,7 @@ pub enum Command {
 pub fn run(command: Command) -> Outcome {
     match command {
         Command::Init { name, batch } => init(&name, batch),
+        Command::Import(options) => crate::import::run(options),
         Command::Validate { jobs, json } => validate(&jobs, json),
         Command::Schema => {
             say_json(&tailbound_jobfile::schema());
@@ -82,5 +85,6 @@ fn describe(spec: &JobSpec) -> String {
     let noun = if matches!(spec.shape, Shape::Batch { .. }) { "task" } else { "replica" };
     let kind =
         spec.template.promise.as_ref().map_or(spec.template.class.to_string(), ToString::to_string);
-    format!("{}, {} of {}, {kind}", spec.name, counted(spec.shape.count(), noun), spec.size())
+    let each = if spec.template.every_host { " on every host" } else { "" };
+    format!("{}, {} of {}{each}, {kind}", spec.name, counted(spec.shape.count(), noun), spec.size())
 }

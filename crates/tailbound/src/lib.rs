@@ -6,6 +6,7 @@ mod dev;
 mod doctor;
 mod failure;
 mod files;
+mod import;
 mod job_set;
 mod logging;
 mod memory;

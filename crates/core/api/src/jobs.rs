@@ -63,6 +63,9 @@ bodies! {
         /// The id of the run that it asked for, if it did.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub run: Option<u32>,
+        /// Present if the version waits for the jobs in its `after`, and so has no number yet. Pass it to `/outcome`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub deferred: Option<u64>,
     }
 
     /// One task's host.

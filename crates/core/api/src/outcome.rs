@@ -1,7 +1,7 @@
 //! What has come of a version, a run or a stop.
 
 inputs! {
-    /// The query of `GET /v1/jobs/NAME/outcome`. Give one of `version`, `run` and `stop`, or none for the job's latest work.
+    /// The query of `GET /v1/jobs/NAME/outcome`. Give one of `version`, `run`, `stop` and `deferred`, or none for the job's latest work.
     #[derive(Copy, Default)]
     pub struct OutcomeQuery {
         /// The rollout of this version of a service, or the latest runs of this version of a batch job.
@@ -12,12 +12,14 @@ inputs! {
         pub overlapping: Option<bool>,
         /// The end of every task, after the job was stopped.
         pub stop: Option<bool>,
+        /// The version that was accepted with this `deferred`. Once that has started, the answer has its `version`.
+        pub deferred: Option<u64>,
     }
 }
 
 bodies! {
     /// The answer to `GET /v1/jobs/NAME/outcome`. To keep to the same work whatever is submitted later, ask
-    /// again with its `version`, `run`, `overlapping` and `stop`.
+    /// again with its `version`, `run`, `overlapping`, `stop` and `deferred`.
     pub struct JobOutcome {
         /// How it stands.
         pub state: OutcomeState,
@@ -35,6 +37,9 @@ bodies! {
         /// True if a stop was judged.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub stop: Option<bool>,
+        /// The deferred version that was judged, if it has not started.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub deferred: Option<u64>,
     }
 
     /// How a version, a run or a stop stands.
@@ -55,7 +60,7 @@ bodies! {
 impl JobOutcome {
     /// The query that asks about the same work again.
     pub fn query(&self) -> OutcomeQuery {
-        let Self { version, run, overlapping, stop, .. } = *self;
-        OutcomeQuery { version, run, overlapping, stop }
+        let Self { version, run, overlapping, stop, deferred, .. } = *self;
+        OutcomeQuery { version, run, overlapping, stop, deferred }
     }
 }

@@ -15,6 +15,12 @@ pub fn address_variable(job: &JobRef) -> String {
     format!("ADDRESS_{}", name.replace(|it: char| !it.is_ascii_alphanumeric(), "_"))
 }
 
+/// What `${ADDRESS_DB.host}` and `${ADDRESS_DB.port}` stand for, given that variable and its address.
+pub fn address_parts(variable: &str, address: &str) -> [(String, String); 2] {
+    let (host, port) = address.rsplit_once(':').unwrap_or_default();
+    [("host", host), ("port", port)].map(|(part, it)| (format!("{variable}.{part}"), it.into()))
+}
+
 pub(crate) fn calling(job: &Fields) -> Result<Calling, Error> {
     Ok(Calling {
         calls: job.read("calls", calls)?.unwrap_or_default(),

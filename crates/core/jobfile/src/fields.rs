@@ -47,23 +47,27 @@ impl Field {
 pub(crate) const JOB: &[Field] = &[
     field("name", Kind::Text, "The job's name: letters, digits, '-', '_' and '.'.").known_as(&["job", "id"]),
     field("team", Kind::Text, "The team that owns the job. By default the token's team.").known_as(&["namespace", "owner", "tenant"]),
-    field("command", Kind::List, "The program and its arguments. ${PORT} expands; no shell is involved.").known_as(&["cmd", "args", "entrypoint", "exec"]),
+    field("command", Kind::List, "The program and its arguments. ${PORT} expands; no shell is involved.").known_as(&["cmd", "entrypoint", "exec"]),
+    field("args", Kind::List, "In place of command: the arguments of the image's entry point."),
     field("image", Kind::Text, "An OCI image to run the command in.").known_as(&["container"]),
     field("promise", Kind::Text, "Makes the job guaranteed: \"p99 under 25 ms at 8,000 requests per second\".").known_as(&["slo", "sla", "latency", "target"]),
     field("class", Kind::Choice(&["guaranteed", "reserved", "best-effort"]), "Guaranteed if there is a promise, reserved if there are volumes, else best-effort unless set to reserved.").known_as(&["qos"]),
     field("replicas", Kind::Count(1, MAX_REPLICAS), "Copies that keep running. Default 1.").known_as(&["count", "instances", "scale"]),
     field("max_replicas", Kind::Count(1, MAX_REPLICAS), "The scheduler may add replicas up to this. By default it adds none."),
+    field("every_host", Kind::Flag, "In place of replicas: one reserved replica on each host that has the required labels.").known_as(&["daemon", "daemonset", "global", "system"]),
     field("tasks", Kind::Count(1, MAX_TASKS), "In place of replicas: a batch job of this many tasks that run to completion.").known_as(&["completions"]),
     field("max_running", Kind::Count(1, MAX_TASKS), "The most tasks of a batch job that run at once. By default as many as there is room for.").known_as(&["parallelism", "concurrency", "max_parallel"]),
-    field("after", Kind::List, "The batch jobs of its team that must succeed before this batch job starts.").known_as(&["afterok", "run_after", "wait_for"]),
+    field("after", Kind::List, "The jobs of its team that must succeed, or roll out if they are services, before this one starts.").known_as(&["afterok", "run_after", "wait_for"]),
     field("retries", Kind::Count(0, MAX_RETRIES), "How often a failed batch task is run again. Default 0.").known_as(&["attempts", "backoff_limit", "max_retries"]),
-    field("schedule", Kind::Text, "A cron expression in UTC; each time that it names starts a run.").known_as(&["cron", "periodic"]),
+    field("schedule", Kind::Text, "A cron expression; each time that it names starts a run.").known_as(&["cron", "periodic"]),
+    field("time_zone", Kind::Text, "The time zone of the schedule, such as \"Europe/Berlin\". Default UTC.").known_as(&["tz", "cron_tz"]),
     field("priority", Kind::Signed(MAX_PRIORITY), "Of a team's batch jobs, those with a higher one are placed first. Default 0."),
     field("timeout", Kind::Text, "How long each attempt of a batch task may run, such as \"2h\".").known_as(&["deadline", "time_limit", "active_deadline_seconds"]),
     field("cpu", Kind::Amount, "Cores per task, such as 2, 0.5 or \"500m\". Default 1.").known_as(&["cores", "cpus"]),
     field("memory", Kind::Amount, "A hard limit per task, such as \"1GiB\", or bytes. Default 512MiB.").known_as(&["mem", "ram"]),
     field("max_processes", Kind::Count(1, MAX_PROCESSES), "A hard limit on a task's processes and threads together. Default 16,384.").known_as(&["pids", "pids_limit", "nproc", "max_threads"]),
-    field("volumes", Kind::List, "Lasting folders for each replica, on its host: \"data\" sets VOLUME_DATA.").known_as(&["mounts", "storage", "disks"]),
+    field("volumes", Kind::List, "Lasting folders for each replica, on its host: \"data\" sets VOLUME_DATA.").known_as(&["storage", "disks"]),
+    field("mounts", Kind::Named(MOUNT), "What a container sees at other paths, by absolute path.").known_as(&["volume_mounts"]),
     field("replace", Kind::Choice(&["stop-first", "start-first"]), "Whether a replica ends before its successor starts. Default stop-first for a reserved job or one with volumes.").known_as(&["strategy", "update", "order", "start_first", "stop_first"]),
     field("depends_on", Kind::List, "The jobs that its requests wait for.").known_as(&["dependencies", "needs", "upstreams"]),
     field("calls", Kind::List, "The jobs that it calls through its host's router: \"ledger\" sets ADDRESS_LEDGER."),
@@ -126,6 +130,12 @@ pub(crate) const FILE: &[Field] = &[
     field("base64", Kind::Text, "In place of text: binary contents, in base64."),
     field("secret", Kind::Text, "In place of text: the name of a secret. The file is kept in memory."),
     field("expand", Kind::Flag, "Whether ${PORT} and the like expand in the contents."),
+];
+
+pub(crate) const MOUNT: &[Field] = &[
+    field("volume", Kind::Text, "A name in volumes."),
+    field("file", Kind::Text, "In place of volume: a path in files. It is read-only."),
+    field("tmpfs", Kind::Flag, "In place of volume: an empty folder in memory."),
 ];
 
 #[rustfmt::skip]

@@ -13,10 +13,12 @@ mod files;
 pub mod limits;
 mod local;
 mod mistakes;
+mod mounts;
 mod promise;
 mod quantity;
 mod read;
 mod render;
+mod schedule;
 mod strays;
 mod syntax;
 mod template;
@@ -25,18 +27,20 @@ mod variables;
 
 use tailbound_model::{JobKey, JobSpec, TeamName};
 
-pub use calling::address_variable;
+pub use calling::{address_parts, address_variable};
 pub use error::{Error, Location};
 pub use fields::schema;
 pub use files::ReadFile;
 pub use local::{Completed, complete};
 pub use mistakes::{likely_mistakes, meant_job};
+pub use mounts::mount_point;
 pub use promise::parse_rate;
 pub use quantity::{
     parse_count, parse_cpu_quota, parse_duration, parse_memory, parse_memory_quota,
 };
 pub use render::{Change, diff, summarise_diff, to_json};
-pub use template::{port_variable, volume_variable};
+pub use schedule::Schedule;
+pub use template::{port_variable, secret_variable, volume_variable};
 pub use variables::{Filled, parse_setting};
 
 use crate::tree::Node;

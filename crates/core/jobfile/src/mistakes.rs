@@ -73,9 +73,15 @@ fn unfilled(job: &Template, text: &str, by_shell: &str) -> Option<String> {
         let name = rest.trim_start_matches(['(', '{']).split(|it| !is_in_name(it)).next()?;
         let fix = if job.env.contains_key(name) {
             format!("not filled in; write its value, or {by_shell}")
-        } else if job.secrets.contains_key(name) || is_among(SET_BY_HOSTS, name) {
+        } else if job.secrets.contains_key(name) {
+            format!("not filled in; write ${{secret.{name}}}, or {by_shell}")
+        } else if is_among(SET_BY_HOSTS, name) {
             format!("not filled in; {by_shell}")
-        } else if is_among(FILLED_BY_HOSTS, name) && !rest.starts_with(&format!("{{{name}}}")) {
+        } else if is_among(FILLED_BY_HOSTS, name)
+            && !["}", ".host}", ".port}"]
+                .iter()
+                .any(|end| rest.starts_with(&format!("{{{name}{end}")))
+        {
             format!("filled in only if you write ${{{name}}}")
         } else {
             return None;
@@ -85,8 +91,10 @@ fn unfilled(job: &Template, text: &str, by_shell: &str) -> Option<String> {
 }
 
 fn program_off_the_path(job: &Template) -> Option<Error> {
-    let program =
-        job.command.first().filter(|it| !it.contains('/') && job.files.contains_key(*it))?;
+    let program = job
+        .command
+        .first()
+        .filter(|it| !job.args && !it.contains('/') && job.files.contains_key(*it))?;
     let local = quoted(&format!("./{program}"));
     Some(Error::new(
         "command",

@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use croner::Cron;
 use tailbound_model::{
     Canary, JobKey, JobRef, JobSpec, LoadTest, Millicores, Name, Replace, Shape, TeamName, Template,
 };
@@ -16,6 +15,7 @@ use crate::{
         MAX_TIMEOUT,
     },
     quantity::{parse_count, parse_cpu, parse_duration},
+    schedule::{schedule, time_zone},
     template::{http_path, set, template},
     tree::{Fields, Node, Value},
 };
@@ -37,6 +37,12 @@ pub(crate) fn job(root: &Node, name_in_url: Option<&JobKey>) -> Result<JobSpec, 
         Some(tasks) => batch(&job, tasks)?,
         None => service(&job)?,
     };
+    if job.get("schedule").is_none() {
+        refuse_any(&job, &["time_zone"], "is for a `schedule`; add one, or remove this")?;
+    }
+    if template.every_host {
+        check_every_host(&job, &template)?;
+    }
     Ok(JobSpec {
         replace: job.read("replace", |node| replace(node, &template))?.flatten(),
         depends_on: job
@@ -51,6 +57,7 @@ pub(crate) fn job(root: &Node, name_in_url: Option<&JobKey>) -> Result<JobSpec, 
         load_test: job.read("load_test", load_test)?,
         allow_unverified: job.read("allow_unverified", |it| it.flag(" or false"))? == Some(true),
         never_sheds: job.read("shed", |it| it.flag(" or false"))? == Some(false),
+        time_zone: job.read("time_zone", |node| node.parse(time_zone))?.flatten(),
         priority: job.read("priority", |node| node.parse(priority))?.unwrap_or(0),
         timeout: job.read("timeout", |node| node.parse(timeout))?,
         max_running: job.read("max_running", |node| node.count(1..=MAX_TASKS))?,
@@ -87,10 +94,18 @@ fn refuse_any(job: &Fields, keys: &[&str], message: &str) -> Result<(), Error> {
     keys.iter().find_map(|key| job.get(key)).map_or(Ok(()), |node| Err(node.error(message)))
 }
 
+fn check_every_host(job: &Fields, template: &Template) -> Result<(), Error> {
+    let fix =
+        "does not go with `every_host`, which runs one reserved replica on each host; remove one";
+    let others = ["replicas", "max_replicas", "promise", "spread", "volumes", "replace", "canary"];
+    refuse_any(job, &others, fix)?;
+    if template.class.is_committed() { Ok(()) } else { refuse_any(job, &["class"], fix) }
+}
+
 fn service(job: &Fields) -> Result<Shape, Error> {
     refuse_any(
         job,
-        &["retries", "schedule", "priority", "timeout", "max_running", "after"],
+        &["retries", "schedule", "priority", "timeout", "max_running"],
         "is for batch jobs; write `tasks = 1` in place of `replicas`, or remove it",
     )?;
     let replicas = job.read("replicas", |node| node.count(1..=MAX_REPLICAS))?.unwrap_or(1);
@@ -117,6 +132,7 @@ fn batch(job: &Fields, tasks: &Node) -> Result<Shape, Error> {
             "canary",
             "allow_unverified",
             "shed",
+            "every_host",
         ],
         "is for services, but `tasks` makes this a batch job; remove one of the two",
     )?;
@@ -153,7 +169,7 @@ fn depends_on(node: &Node, own: &JobKey, template: &Template) -> Result<Vec<JobR
     if !jobs.is_empty() && !template.class.is_committed() {
         return Err(node.error(
             "does not order starts: it extends a promise to the services that requests wait for, \
-             so it is for guaranteed and reserved services; remove it, or order batch jobs with `after`",
+             so it is for guaranteed and reserved services; remove it, or order jobs with `after`",
         ));
     }
     Ok(jobs)
@@ -214,45 +230,6 @@ fn timeout(text: &str) -> Result<Duration, String> {
         time if (Duration::from_millis(1)..=MAX_TIMEOUT).contains(&time) => Ok(time),
         _ => Err("expected a time from 1 ms to 366 days; leave it out for no limit".into()),
     }
-}
-
-fn schedule(text: &str) -> Result<String, String> {
-    const FIX: &str = "write minute, hour, day, month and weekday, such as \"30 2 * * *\"";
-    let text = text.split_whitespace().collect::<Vec<_>>().join(" ");
-    if !text.bytes().all(|byte| byte == b' ' || byte.is_ascii_graphic()) {
-        return Err(format!("{} is not a cron expression; {FIX}", quoted(&text)));
-    }
-    // The library would take the first of six for the second, so a stray `*` would run it hourly.
-    if let count @ 6.. = text.split(' ').count() {
-        return Err(format!("{} has {count} fields, not 5; {FIX}", quoted(&text)));
-    }
-    check_steps(&text)?;
-    let cron: Cron = text.parse().map_err(|cause| format!("{cause}; {FIX}"))?;
-    match cron.find_next_occurrence(&chrono::DateTime::UNIX_EPOCH, true) {
-        Ok(_) => Ok(text),
-        Err(_) => Err(format!("{} names a day that never comes; {FIX}", quoted(&text))),
-    }
-}
-
-/// A step begins again with its field, so `*/90` minutes would mean every hour.
-fn check_steps(cron: &str) -> Result<(), String> {
-    const FIELDS: [(&str, u32, &str); 5] = [
-        ("minutes", 60, "hour"),
-        ("hours", 24, "day"),
-        ("days", 31, "month"),
-        ("months", 12, "year"),
-        ("days", 7, "week"),
-    ];
-    for (field, (unit, most, cycle)) in cron.split(' ').zip(FIELDS) {
-        let mut steps = field.split(',').filter_map(|it| it.split_once('/')?.1.parse().ok());
-        if let Some(step) = steps.find(|step: &u32| *step > most) {
-            return Err(format!(
-                "a step of {step} {unit} would begin again each {cycle}; \
-                 write a step of at most {most}, or list the times"
-            ));
-        }
-    }
-    Ok(())
 }
 
 fn labels(node: &Node) -> Result<BTreeMap<String, String>, Error> {

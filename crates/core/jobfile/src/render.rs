@@ -8,7 +8,7 @@ use std::{
 use serde_json::{Value, json};
 use tailbound_model::{Check, JobSpec, Measure, Probe, Shape, SpanFilter, Template};
 
-use crate::{fetch, files};
+use crate::{fetch, files, mounts};
 
 /// One field that differs between two versions of a job.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ pub fn to_json(spec: &JobSpec) -> Value {
         "team": Some(spec.name.team()).filter(|team| *team != tailbound_model::DEFAULT_TEAM),
         "class": template.class,
         "promise": template.promise.as_ref().map(ToString::to_string),
-        "command": template.command,
+        "command": (!template.args).then_some(&template.command),
         "image": template.image,
         "cpu": spec.cpu.cores(),
         "memory": template.memory.0,
@@ -63,10 +63,14 @@ pub fn to_json(spec: &JobSpec) -> Value {
         "stop_timeout": time(template.stop_timeout),
     });
     job["shed"] = json!(spec.never_sheds.then_some(false));
+    job["args"] = json!(template.args.then_some(&template.command));
+    job["time_zone"] = json!(spec.time_zone);
+    job["mounts"] = template.mounts.iter().map(|(path, it)| (path, mounts::to_json(it))).collect();
     job["after"] = json!(spec.after);
     job["files"] = template.files.iter().map(|(path, it)| (path, files::to_json(it))).collect();
     job["fetch"] = template.fetch.iter().map(fetch::to_json).collect();
     match &spec.shape {
+        Shape::Service { .. } if template.every_host => job["every_host"] = json!(true),
         Shape::Service { replicas, max_replicas } => {
             job["replicas"] = json!(replicas);
             job["max_replicas"] =

@@ -94,7 +94,7 @@ fn toml_error(text: &str, error: &toml::de::Error) -> Error {
     } else if error.message().contains("duplicate") {
         "keep only one"
     } else if !line.contains('=') && line.contains(':') {
-        "a job file is TOML, not YAML: write key = \"value\""
+        "a job file is TOML, not YAML: write key = \"value\", or convert a Compose file or Kubernetes manifest with `tailbound import`"
     } else {
         "write key = \"value\", with quotes around anything but a plain number"
     };

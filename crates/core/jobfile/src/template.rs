@@ -2,10 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailbound_model::{Check, Class, JobRef, Measure, Name, Probe, SpanFilter, SpanKind, Template};
+use tailbound_model::{
+    Check, Class, Contents, JobRef, Measure, Name, Probe, SpanFilter, SpanKind, Template,
+};
 
 use crate::{
-    Error, address_variable, calling,
+    Error, address_parts, address_variable, calling,
     error::quoted,
     fetch, fields, files,
     limits::{
@@ -35,6 +37,9 @@ impl Given<'_> {
             .chain(self.volumes.iter().map(|name| volume_variable(name)))
             .chain(self.calls.iter().map(address_variable))
             .any(|set| set == variable)
+            || self.calls.iter().any(|job| {
+                address_parts(&address_variable(job), "").iter().any(|it| it.0 == variable)
+            })
     }
 }
 
@@ -63,7 +68,14 @@ pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
     let env = job.read("env", |node| env(node, given))?.unwrap_or_default();
     let secrets = job.read("secrets", |node| secrets(node, given, &env))?.unwrap_or_default();
     let image = job.read("image", |node| node.parse(image))?;
-    let command = job.read("command", |node| command(node, given, &env))?.unwrap_or_default();
+    let command = job.read("command", |node| command(node, given, &env))?;
+    let args = job.read("args", |node| match (&image, &command) {
+        (Some(_), None) => words(node, given, &env),
+        (None, None) => Err(node.error("is for an `image`'s entry point; did you mean `command`?")),
+        (_, Some(_)) => Err(node.error("is in place of `command`; add these words to that")),
+    })?;
+    let has_args = args.as_ref().is_some_and(|it| !it.is_empty());
+    let command = command.or(args).unwrap_or_default();
     if command.is_empty() && image.is_none() {
         let span = job.get("command").map(|node| node.span.clone());
         let fix = "is missing or empty; add command = [\"/path/to/program\", \"argument\"]";
@@ -75,10 +87,17 @@ pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
     if let (Some(spans), None) = (job.get("spans").or(job.get("measure")), &promise) {
         return Err(spans.error("only a promise measures spans; add `promise` or remove this"));
     }
+    let mounts =
+        job.read("mounts", |node| match image {
+            Some(_) => crate::mounts::mounts(node, &volumes, &files),
+            None => Err(node
+                .error("is for an `image`; without one, use `volumes` and `files` where they are")),
+        })?;
+    let every_host = job.read("every_host", |node| node.flag(" or false"))? == Some(true);
     let class = match (class(job.get("class"), promise.is_some())?, job.get("class")) {
-        (class, _) if class.is_committed() || volumes.is_empty() || job.get("tasks").is_some() => {
-            class
-        }
+        (class, _) if class.is_committed() || job.get("tasks").is_some() => class,
+        (_, None) if every_host => Class::Reserved,
+        (class, _) if volumes.is_empty() => class,
         (_, None) => Class::Reserved,
         (_, Some(node)) => {
             return Err(node.error(
@@ -88,7 +107,11 @@ pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
         }
     };
     let time = |key| job.read(key, |node| duration(node, Duration::ZERO));
-    Ok(Template {
+    let template = Template {
+        every_host,
+        args: has_args,
+        mounts: mounts.unwrap_or_default(),
+        dotted_variables: false,
         class,
         promise,
         spans: job.read("spans", spans)?.unwrap_or(defaults.spans),
@@ -110,7 +133,27 @@ pub(crate) fn template(job: &Fields) -> Result<Template, Error> {
         max_processes: job
             .read("max_processes", |node| node.count(1..=MAX_PROCESSES))?
             .unwrap_or(defaults.max_processes),
-    })
+    };
+    Ok(Template { dotted_variables: has_dotted_variables(&template), ..template })
+}
+
+/// What `command` and `env` write between `${` and `}` for the value of the variable `name` in `secrets`.
+pub fn secret_variable(name: &str) -> String {
+    format!("secret.{name}")
+}
+
+fn has_dotted_variables(job: &Template) -> bool {
+    let addresses =
+        job.calling.calls.iter().flat_map(|it| address_parts(&address_variable(it), ""));
+    let mut names =
+        addresses.map(|it| it.0).chain(job.secrets.keys().map(|it| secret_variable(it)));
+    let expanded = job.files.values().filter_map(|it| match it {
+        Contents::Expanded(text) => Some(text),
+        _ => None,
+    });
+    let texts = job.command.iter().chain(job.env.values()).chain(expanded);
+    let texts = Vec::from_iter(texts.filter(|it| it.contains("${")));
+    names.any(|name| texts.iter().any(|text| text.contains(&format!("${{{name}}}"))))
 }
 
 fn class(node: Option<&Node>, has_promise: bool) -> Result<Class, Error> {
@@ -145,6 +188,14 @@ fn duration(node: &Node, least: Duration) -> Result<Duration, Error> {
 }
 
 fn command(node: &Node, given: Given, env: &Variables) -> Result<Vec<String>, Error> {
+    let words = words(node, given, env)?;
+    match node.items(MAX_ENTRIES)?.first().filter(|_| words[0].trim().is_empty()) {
+        Some(item) => Err(item.error("starts with an empty word; name the program first")),
+        None => Ok(words),
+    }
+}
+
+fn words(node: &Node, given: Given, env: &Variables) -> Result<Vec<String>, Error> {
     if let Value::Text(line) = &node.value {
         let words: Vec<String> = line.split_whitespace().take(8).map(quoted).collect();
         return Err(node.error(format!(
@@ -159,11 +210,7 @@ fn command(node: &Node, given: Given, env: &Variables) -> Result<Vec<String>, Er
     let mut words = Vec::new();
     for item in node.items(MAX_ENTRIES)? {
         check_references(item, given, |name| env.contains_key(name))?;
-        let word = item.verbatim()?;
-        if words.is_empty() && word.trim().is_empty() {
-            return Err(item.error("starts with an empty word; name the program first"));
-        }
-        words.push(word.to_owned());
+        words.push(item.verbatim()?.to_owned());
     }
     check_size(node, words.iter().map(String::len).sum(), MAX_COMMAND_BYTES)?;
     Ok(words)

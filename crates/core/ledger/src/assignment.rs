@@ -139,7 +139,7 @@ impl Ledger {
             revision: if task.class.is_committed() { 0 } else { task.revision },
             job: job.id,
             job_name: job.name().clone(),
-            index: task.index,
+            index: if template.every_host { 0 } else { task.index },
             count: run.map_or(replicas, |run| run.tasks),
             batch: task.batch,
             timeout: run.map_or(job.spec().timeout, |run| run.timeout).filter(|_| task.batch),

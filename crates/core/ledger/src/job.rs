@@ -108,6 +108,9 @@ pub struct Job {
     /// What its latest load test owed to live requests.
     #[serde(default)]
     pub(crate) shared_limit: Option<tailbound_wire::SharedLimit>,
+    /// See [`Job::last_runs`].
+    #[serde(default)]
+    pub(crate) last_runs: Option<Box<crate::LastRuns>>,
 }
 
 /// One version of a job, with what has been learned about its size.

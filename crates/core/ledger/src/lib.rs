@@ -16,10 +16,12 @@ mod canary;
 mod change;
 mod copy;
 mod credentials;
+mod deferred;
 mod draft;
 #[cfg(test)]
 mod encoded;
 mod events;
+mod every_host;
 mod exec;
 mod health;
 mod history;
@@ -66,6 +68,7 @@ pub use change::{
     HostChange, JobChange, RolloutChange, TaskRef, VolumeChange,
 };
 pub use copy::{Volume, VolumeRole};
+pub use deferred::{DeferralChange, Deferred, DeferredState, Turn};
 pub use draft::{Draft, Transaction};
 pub use events::{Event, EventKind, EventRef, KEPT_EVENTS, Topic};
 pub use health::{Freeze, Health, Sickness, Symptom};
@@ -79,7 +82,7 @@ pub use mentions::ANOTHER_TEAMS_JOB;
 pub use outcome::{
     Conflict, Displaced, Exclusion, NoRoom, Obstacle, Outcome, Placement, Receipt, Refusal,
 };
-pub use pipeline::{BatchRun, RunTerms};
+pub use pipeline::{BatchRun, LastRuns, RunTerms};
 pub use programs::{Programs, Relative};
 pub use progress::{Bar, Course, Habits, Track};
 pub use queue::Queued;

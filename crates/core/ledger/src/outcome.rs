@@ -34,6 +34,9 @@ pub struct Receipt {
     /// The id of the run that it asked for.
     #[serde(default)]
     pub run: Option<u32>,
+    /// If the version has to wait for other jobs, its [`crate::Deferred::index`].
+    #[serde(default)]
+    pub deferred: Option<u64>,
 }
 
 /// Where one replica is.

@@ -3,6 +3,7 @@
 //! A run is tied to particular runs of the jobs before it when it is asked for, so that two days of one
 //! pipeline can be under way at once. It has no tasks until all of those have succeeded.
 
+mod last_runs;
 mod resume;
 mod scheduled;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, JobKey, JobSpec, RunState, Shape, TaskState, UnixMillis};
 
 use crate::{Event, EventKind, Job, JobState, Ledger, Queued, Refusal, Task, events::bounded};
+pub use last_runs::LastRuns;
 
 /// Of one job's runs, those that may wait or run at once.
 const MAX_OPEN_RUNS: usize = 100;
@@ -291,20 +293,35 @@ impl Job {
 
 impl Ledger {
     /// Looks at the job with this name, even if it has only a record.
-    fn with_job<T>(&self, name: &JobKey, look: impl FnOnce(&Job) -> T) -> Option<T> {
+    pub(crate) fn with_job<T>(&self, name: &JobKey, look: impl FnOnce(&Job) -> T) -> Option<T> {
         match self.job_named(name.as_str()) {
             Some(job) => Some(look(job)),
             None => self.recorded(name).map(|job| look(&job)),
         }
     }
 
-    fn state_of_run(&self, (job, run): &(JobKey, u32)) -> Option<RunState> {
+    pub(crate) fn state_of_run(&self, (job, run): &(JobKey, u32)) -> Option<RunState> {
         let is_to_come = (*run == 1).then_some(RunState::Waiting);
-        self.with_job(job, |job| job.state_of_run(*run)).unwrap_or(is_to_come)
+        let of_batch = || self.with_job(job, |job| job.state_of_run(*run)).unwrap_or(is_to_come);
+        self.state_of_service(job, self.version.index).or_else(of_batch)
     }
 
     /// Why a run that awaits `run` can never start, if that is so.
     fn dead_end(&self, run: &(JobKey, u32)) -> Option<String> {
+        self.dead_end_since(run, self.version.index)
+    }
+
+    /// The same for what has waited since that log index, and may have missed a rollout's failure.
+    pub(crate) fn dead_end_since(&self, run: &(JobKey, u32), since: u64) -> Option<String> {
+        if let Some(state) = self.state_of_service(&run.0, since) {
+            return match state {
+                RunState::Waiting | RunState::Running | RunState::Succeeded => None,
+                RunState::Stopped => Some(format!("{} is stopped", run.0)),
+                RunState::Failed | RunState::Skipped => {
+                    Some(format!("{} was not rolled out", run.0))
+                }
+            };
+        }
         let is_missed = |job: &Job| job.stopped && run.1 > job.run_to_follow();
         let fate = match self.state_of_run(run) {
             Some(RunState::Waiting | RunState::Running | RunState::Succeeded) => return None,
@@ -319,7 +336,7 @@ impl Ledger {
         Some(format!("run {} of {} {fate}", run.1, run.0))
     }
 
-    fn runs_to_follow(&self, spec: &JobSpec, terms: &RunTerms) -> Box<[(JobKey, u32)]> {
+    pub(crate) fn runs_to_follow(&self, spec: &JobSpec, terms: &RunTerms) -> Box<[(JobKey, u32)]> {
         let latest = |job: &JobKey| self.with_job(job, Job::run_to_follow).unwrap_or(1);
         let run = |job: &JobKey| terms.after.get(job).copied().unwrap_or_else(|| latest(job));
         spec.predecessors().map(|job| (job.clone(), run(&job))).collect()
@@ -337,16 +354,21 @@ impl Ledger {
                     || job.queue().any(|it| is_retry(it.failures, it.run)))
     }
 
-    /// What `run` waits for, in words.
-    pub fn explain_wait(&self, run: &BatchRun) -> Option<String> {
-        let describe = |(job, run): &(JobKey, u32)| match self
-            .with_job(job, |it| it.spec().shape.is_batch())
-        {
+    pub(crate) fn describe_awaited(&self, (job, run): &(JobKey, u32)) -> String {
+        match self.with_job(job, |it| it.spec().shape.is_batch()) {
+            _ if self.state_of_service(job, self.version.index).is_some() => {
+                format!("{job} to roll out")
+            }
             Some(true) => format!("run {run} of {job}"),
             Some(false) => format!("{job}, which is a service and never finishes"),
             None => format!("{job}, which has not been submitted"),
-        };
-        let awaited = Vec::from_iter(run.awaits.iter().map(describe)).join(" and for ");
+        }
+    }
+
+    /// What `run` waits for, in words.
+    pub fn explain_wait(&self, run: &BatchRun) -> Option<String> {
+        let awaited = run.awaits.iter().map(|it| self.describe_awaited(it));
+        let awaited = Vec::from_iter(awaited).join(" and for ");
         let awaited = match &*awaited {
             "" if run.awaits_cut_tasks => "the tasks of the run that it repeats to end",
             "" => "room in the queue",
@@ -355,17 +377,20 @@ impl Ledger {
         (run.state == RunState::Waiting).then(|| format!("waits for {awaited}"))
     }
 
-    /// Refuses an `after` that names a service, or leads back to the job itself.
+    /// Refuses an `after` that leads back to the job itself.
     pub(crate) fn check_order(&self, spec: &JobSpec) -> Result<(), Refusal> {
         let refuse = |text| Err(Refusal::Invalid(format!("after: {text}")));
         let mut named = spec.predecessors().filter_map(|job| self.job_named(job.as_str()));
-        if let Some(service) = named.find(|job| !job.spec().shape.is_batch() && !job.stopped) {
+        if self.cluster_version() < 3
+            && let Some(service) = named.find(|job| !job.spec().shape.is_batch() && !job.stopped)
+        {
             return refuse(format!("{} is a service, so it never finishes", service.name()));
         }
         let unless_stopped = |job: &Job| (!job.stopped).then(|| job.current.spec.clone());
         let other = |name: &JobKey| {
             let counts = self.cluster_version() >= 2 || !self.has_only_record(name.as_str());
-            self.with_job(name, unless_stopped).flatten().filter(|_| counts)
+            let present = || self.with_job(name, unless_stopped).flatten().filter(|_| counts);
+            self.waiting_version(name).cloned().or_else(present)
         };
         spec.cycle(other).map_or(Ok(()), refuse)
     }
@@ -417,6 +442,7 @@ impl Ledger {
             let version = run.version;
             self.ended_runs.insert(task.job);
             self.note_late_verdict(task.job, version);
+            self.note_end_of_run(task.job, task.run);
         }
     }
 
@@ -442,7 +468,7 @@ impl Ledger {
     }
 
     /// The runs that wait for some run of this job, each with its own job.
-    fn followers_of(&self, name: &JobKey) -> impl Iterator<Item = (JobId, u32)> {
+    pub(crate) fn followers_of(&self, name: &JobKey) -> impl Iterator<Item = (JobId, u32)> {
         let followers = self.followers.range((name.clone(), JobId(0), 0)..);
         followers.take_while(move |it| it.0 == *name).map(|it| (it.1, it.2))
     }
@@ -452,6 +478,7 @@ impl Ledger {
         if let Some(run) = self.run_mut(id, run) {
             (run.state, run.reason) = (state, Some(reason.into()));
         }
+        self.note_end_of_run(id, run);
         self.ended_runs.insert(id);
     }
 
@@ -469,7 +496,7 @@ impl Ledger {
     }
 
     /// Starts or skips each of the job's waiting runs whose turn is decided.
-    fn review_waits(&mut self, id: JobId) {
+    pub(crate) fn review_waits(&mut self, id: JobId) {
         let job = self.jobs[&id].clone();
         for run in job.runs.iter().filter(|run| run.state == RunState::Waiting) {
             let is_pending = |it: &&_| self.state_of_run(it) != Some(RunState::Succeeded);

@@ -35,7 +35,7 @@ fn template_bytes(template: &Template) -> u64 {
     let lists = [command, include, exclude, volumes].into_iter().flatten();
     let maps = [env, secrets].into_iter().flat_map(keys_and_values);
     bytes_of(lists.chain(maps).chain(image).chain(ports.keys()).chain(checks))
-        + bytes_of(template.calling.idempotent.iter())
+        + bytes_of(template.calling.idempotent.iter().chain(template.mounts.keys()))
         + keys_bytes(&template.calling.calls)
         + files_bytes(template)
 }

@@ -96,6 +96,8 @@ pub struct Ledger {
     pub(crate) last_task_of_format_3: u64,
     #[serde(default)]
     pub(crate) timeline: tailbound_gate::Timeline,
+    #[serde(default)]
+    pub(crate) deferred: OrdMap<JobKey, crate::Deferred>,
 }
 
 /// Tasks by state. The last two count from the cluster's start.

@@ -15,6 +15,17 @@ pub enum Contents {
     Secret(String),
 }
 
+/// What a container has at a path of its job's choice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mount {
+    /// One of the job's volumes.
+    Volume(String),
+    /// One of the job's files, read-only.
+    File(String),
+    /// An empty folder in memory.
+    Tmpfs,
+}
+
 /// A download that a task needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fetch {

@@ -62,7 +62,7 @@ pub struct JobSpec {
     pub max_running: Option<u32>,
     /// How a new program is tried before it replaces the old one.
     pub canary: Option<Canary>,
-    /// The batch jobs of its team that must succeed before a run of this one starts, in order of name.
+    /// The jobs of its team that must succeed or roll out before a run or version of this one starts, in order of name.
     #[serde(default)]
     pub after: Box<[crate::Name]>,
     /// Whether its file gave a `max_replicas` equal to `replicas`, which a scale down then keeps.
@@ -71,6 +71,9 @@ pub struct JobSpec {
     /// Whether proxies pass on all of a surge, though the service is then late.
     #[serde(default)]
     pub never_sheds: bool,
+    /// The IANA name of the time zone in which its schedule is read, unless that is UTC.
+    #[serde(default)]
+    pub time_zone: Option<Box<str>>,
 }
 
 impl JobSpec {
@@ -95,12 +98,19 @@ impl JobSpec {
             after: Box::default(),
             canary: None,
             never_sheds: false,
+            time_zone: None,
         }
     }
 
     /// Whether a replica must have ended before its successor starts.
     pub fn stops_first(&self) -> bool {
         self.replace.unwrap_or(self.template.default_replace()) == Replace::StopFirst
+    }
+
+    /// Its cron expression and the time zone of that, if it has a schedule.
+    pub fn timing(&self) -> Option<(&str, Option<&str>)> {
+        let Shape::Batch { schedule, .. } = &self.shape else { return None };
+        Some((schedule.as_deref()?, self.time_zone.as_deref()))
     }
 
     /// What one task was declared to need.
@@ -151,7 +161,7 @@ pub enum Shape {
         tasks: u32,
         /// How often a failed task is run again. Evictions use none.
         retries: u32,
-        /// A cron expression in UTC; each time that it names starts a run.
+        /// A cron expression; each time that it names starts a run.
         schedule: Option<String>,
     },
 }
@@ -224,6 +234,18 @@ pub struct Template {
     /// What is downloaded into that folder first, in order.
     #[serde(default)]
     pub fetch: Vec<crate::Fetch>,
+    /// Whether it has one replica on each host that suits it.
+    #[serde(default)]
+    pub every_host: bool,
+    /// Whether `command` only gives arguments to the image's entry point.
+    #[serde(default)]
+    pub args: bool,
+    /// What its container sees at other paths, by absolute path.
+    #[serde(default)]
+    pub mounts: BTreeMap<String, crate::Mount>,
+    /// Whether it uses a variable with a dot, such as `${ADDRESS_DB.port}` or `${secret.PASSWORD}`.
+    #[serde(default)]
+    pub dotted_variables: bool,
 }
 
 fn default_max_processes() -> u32 {
@@ -260,6 +282,10 @@ impl Template {
             measure: Measure::default(),
             files: BTreeMap::new(),
             fetch: Vec::new(),
+            every_host: false,
+            args: false,
+            mounts: BTreeMap::new(),
+            dotted_variables: false,
         }
     }
 

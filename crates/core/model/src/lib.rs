@@ -16,7 +16,7 @@ mod units;
 mod words;
 
 pub use calling::{Calling, Protocol, Route};
-pub use files::{Contents, Fetch};
+pub use files::{Contents, Fetch, Mount};
 pub use ids::{
     DEFAULT_TEAM, HostName, Incarnation, InvalidName, JobId, JobKey, JobRef, Name, SecretKey,
     TaskId, TeamName, Version,

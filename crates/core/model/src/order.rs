@@ -1,4 +1,4 @@
-//! The order in which batch jobs run.
+//! The order in which jobs start.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},

@@ -109,7 +109,7 @@ impl Planner {
             Some(expected) if expected != actual => {
                 Err(Refusal::VersionMismatch { expected, actual })
             }
-            _ => self.plan(&survey, request, job),
+            _ => self.plan_in_turn(&survey, request, job),
         };
         let refuse = |refusal| match (request.job().cloned(), refusal) {
             (Some(job), Refusal::NoRoom(no_room)) => {
@@ -133,7 +133,7 @@ impl Planner {
         Command { key, by: None, changes: planned.unwrap_or_else(refuse) }
     }
 
-    fn plan(
+    pub(crate) fn plan(
         &mut self,
         survey: &Survey,
         request: &Request,
@@ -267,6 +267,10 @@ impl Planner {
         if job.spec().shape.is_batch() {
             let name = job.name();
             let text = format!("{name} is a batch job; change `tasks` in its file and apply that");
+            return Err(Refusal::Invalid(text));
+        }
+        if job.spec().template.every_host {
+            let text = format!("{} has `every_host`; choose its hosts with `require`", job.name());
             return Err(Refusal::Invalid(text));
         }
         // The failed program must not be deployed again.

@@ -16,6 +16,7 @@ mod callers;
 mod canary;
 mod capacity;
 mod census;
+mod deferred;
 mod endpoints;
 mod health;
 mod listed;
@@ -51,13 +52,17 @@ pub struct Planner {
     rng: SmallRng,
     agenda: reconcile::Agenda,
     habits: reconcile::SeenHabits,
+    /// Whether a service's version waits for the jobs in its `after`.
+    defers: bool,
+    /// When it last looked at those that wait.
+    reviewed: tailbound_model::Mono,
 }
 
 impl Planner {
     /// The same seed and inputs give the same decisions.
     pub fn new(seed: u64) -> Self {
-        let (agenda, habits) = Default::default();
-        Self { rng: SmallRng::seed_from_u64(seed), agenda, habits }
+        let (agenda, habits, reviewed) = Default::default();
+        Self { rng: SmallRng::seed_from_u64(seed), agenda, habits, defers: true, reviewed }
     }
 }
 pub use listed::Listed;

@@ -41,6 +41,11 @@ impl Request {
             (Self::Submit { spec }, None) if ledger.has_only_record(spec.name.as_str()) => {
                 return Effort::Trivial;
             }
+            // Its plan rests on other jobs, which are not checked again.
+            (Self::Submit { spec }, _) if !spec.after.is_empty() => return Effort::Trivial,
+            _ if self.job().is_some_and(|name| ledger.waiting_version(name).is_some()) => {
+                return Effort::Trivial;
+            }
             (Self::Submit { spec }, _) => (&**spec, spec.shape.count()),
             (Self::Scale { replicas, .. }, Some(job)) => (job.spec(), *replicas),
             (Self::Restart { .. } | Self::Rollback { .. }, Some(job)) => (job.spec(), 0),

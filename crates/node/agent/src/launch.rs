@@ -7,7 +7,7 @@ use std::{
 };
 
 use tailbound_isolation::TaskKey;
-use tailbound_jobfile::{port_variable, volume_variable};
+use tailbound_jobfile::{address_parts, port_variable, secret_variable, volume_variable};
 use tailbound_lifecycle::{Exit, Ports};
 use tailbound_model::{HostName, Secret, TaskId};
 use tailbound_wire::{TaskAssignment, UserNumber};
@@ -113,6 +113,15 @@ impl Launcher {
         given.extend(
             volumes.iter().map(|(name, path)| (volume_variable(name), path.display().to_string())),
         );
+        // These are filled in, but are no variables of the task. No secret goes into a file on disk.
+        let mut in_files = given.clone();
+        let mut in_words = Vec::new();
+        if template.dotted_variables {
+            in_files.extend(addresses.iter().flat_map(|(name, it)| address_parts(name, it)));
+            let secrets = assignment.secrets.iter();
+            in_words.extend(secrets.map(|(name, it)| (secret_variable(name), it.expose().into())));
+        }
+        let fill = |text: &str| expand(&expand(text, &in_files), &in_words);
         let work = folder.work(task).display().to_string();
         // An image brings its own `PATH` and `LANG`, and has a `/tmp` of its own.
         let defaults: &[(&str, &str)] = match template.image {
@@ -142,13 +151,12 @@ impl Launcher {
             .chain(
                 assignment.batch.then(|| ("TAILBOUND_RUN_ID".into(), assignment.run.to_string())),
             )
-            .chain(settings.map(|(name, value)| (name, expand(&value, &given))))
+            .chain(settings.map(|(name, value)| (name, fill(&value))))
             .chain(given.clone());
         let plain = plain.map(|(name, value)| (name, Secret::new(value)));
         let environment = plain.chain(secrets).collect();
 
-        let mut command: Vec<String> =
-            template.command.iter().map(|word| expand(word, &given)).collect();
+        let mut command: Vec<String> = template.command.iter().map(|word| fill(word)).collect();
         if let (Some(program), Some(own)) = (command.first_mut(), own_program())
             && program == "tailbound"
             && template.image.is_none()
@@ -165,7 +173,7 @@ impl Launcher {
             job_name: assignment.job_name.clone(),
             namespaces: self.namespaces,
             container: None,
-            delivery: Delivery::new((folder, task), template, |text| expand(text, &given)),
+            delivery: Delivery::new((folder, task), template, |text| expand(text, &in_files)),
             is_held: false,
             secrets: assignment.secrets.values().cloned().collect(),
         }

@@ -386,7 +386,7 @@ impl Residents {
         let addresses = self.router.admit(task, &assignment, &ports)?;
         (resident.weight, resident.aftermath) = (None, None);
         let watched = resident.watch(&self.guard, clock::now(), job_is_new);
-        let image = template.image.clone();
+        let (image, template, named) = (template.image.clone(), template.clone(), volumes.clone());
         let mut mounts = Vec::from_iter(volumes.iter().flat_map(|it| self.volumes.paths_of(&it.1)));
         let (launcher, guard) = (self.launcher.clone(), self.guard.clone());
         let (folder, timeout) = (self.folder.clone(), assignment.timeout);
@@ -404,7 +404,16 @@ impl Residents {
         let launch = launch_over(&BTreeMap::new());
         mounts.extend(launch.delivery.secrets.clone());
         ensure!(image.is_some() || !launch.command.is_empty(), "the job has no command");
-        Ok((launch, image.map(|name| container::Image { name, mounts, timeout, launch_over })))
+        let volumes = named;
+        let image = image.map(|name| container::Image {
+            name,
+            mounts,
+            template,
+            volumes,
+            timeout,
+            launch_over,
+        });
+        Ok((launch, image))
     }
 
     /// Begins the last step before the launch of a task with volumes.

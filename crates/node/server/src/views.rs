@@ -149,7 +149,8 @@ fn marks(survey: &Survey, job: &Job) -> Vec<api::Mark> {
         _ => None,
     });
     let mark = |(label, reason): (&str, _)| api::Mark { label: label.into(), reason };
-    of_version.chain(held).map(mark).collect()
+    let deferred = crate::routes::deferred::mark(survey.ledger, job.name());
+    of_version.chain(held).map(mark).chain(deferred).collect()
 }
 
 pub fn task(ledger: &Ledger, job: &Job, listed: Listed) -> api::Task {

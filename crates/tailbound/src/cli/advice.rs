@@ -34,9 +34,9 @@ async fn missing_jobs(client: &Client, job: &JobFile, seen: &mut BTreeSet<JobKey
             && client.job_head(other.name(), 1).await.is_err_and(|it| it.status() == Some(404))
         {
             let fix = match field {
-                "after" => format!(
-                    "the run waits until you submit that job, or run `tailbound stop {name}`"
-                ),
+                "after" => {
+                    format!("it waits until you submit that job, or run `tailbound stop {name}`")
+                }
                 _ => "check the spelling, or start it".into(),
             };
             warn(format!(

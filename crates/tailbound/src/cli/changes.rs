@@ -34,6 +34,9 @@ pub async fn report(
 pub fn tell(session: &Session, job: &JobRef, applied: &Applied) {
     let version = applied.version;
     let what = match applied.changed {
+        true if applied.deferred.is_some() => {
+            format!("Accepted {job}, whose new version waits for the jobs in its `after`")
+        }
         true => format!("Accepted {job} version {version}{}", run_id(applied)),
         false => format!("No change: {job} is already at version {version}"),
     };

@@ -131,8 +131,9 @@ pub async fn for_applied(session: &Session, job: &JobRef, applied: &Applied) -> 
 }
 
 fn query_of(applied: &Applied) -> OutcomeQuery {
-    let (run, version) = (applied.run, applied.run.is_none().then_some(applied.version));
-    OutcomeQuery { run, version, ..Default::default() }
+    let Applied { run, deferred, .. } = *applied;
+    let version = (run.is_none() && deferred.is_none()).then_some(applied.version);
+    OutcomeQuery { run, version, deferred, ..Default::default() }
 }
 
 /// Looks once at what each write has begun. The wait is over, so this takes no longer than a poll.

@@ -149,7 +149,7 @@ impl Ledger {
         let cuts_a_run =
             going.is_some_and(|job| !job.is_joined_by(declaration) && self.is_in_a_run(job));
         let cut = going.and_then(Job::run_to_repeat);
-        let schedule = going.map(|job| (job.schedule().map(String::from), job.scheduled));
+        let schedule = going.map(|job| (job.current.spec.clone(), job.scheduled));
 
         let mut release = release_of(before, declaration);
         release.watch = self.watch_for(before, &release, *cause);
@@ -169,7 +169,7 @@ impl Ledger {
         job.templates.insert(job.current.revision, spec.template.clone());
         (job.declared_index, job.declared) = (index, stamp.steady);
         // A time that has passed is still owed its run.
-        let unchanged = schedule.filter(|(before, _)| before.as_deref() == job.schedule());
+        let unchanged = schedule.filter(|(before, _)| before.timing() == spec.timing());
         job.scheduled = unchanged.map_or(stamp.wall, |(_, scheduled)| scheduled);
         job.rollout = match cause {
             _ if spec.shape.is_batch() => Rollout::Complete,
@@ -196,6 +196,12 @@ impl Ledger {
             None => self.set_routes(&spec.name, &spec.expose),
         }
         self.record(Event::new(EventKind::Submitted).job(&spec.name).because(&*reason));
+        if *cause == Cause::Submit {
+            self.end_deferral(spec, parent + 1);
+        }
+        if spec.template.every_host {
+            self.fit_places_to_hosts(id);
+        }
         self.fill_queue(id);
         if !is_scheduled {
             self.open_run(id, Occasion::Request, &declaration.terms);
@@ -259,6 +265,7 @@ impl Ledger {
             exposure: None,
             ties: None,
             shared_limit: None,
+            last_runs: None,
             forecast: None,
             lengths: Lengths::default(),
             templates: BTreeMap::new(),
@@ -465,6 +472,9 @@ impl Ledger {
         job.edit_note(|note| (note.rollout, note.failure) = outcome);
         let event = Event::new(kind).job(job.name()).because(&*reason);
         self.record(event);
+        if cluster_version >= 3 {
+            self.ended_runs.insert(id);
+        }
         self.recount_spec_bytes(id, bytes_before);
         self.recount_claim(id);
         if failure.is_none() {

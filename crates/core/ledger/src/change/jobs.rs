@@ -50,6 +50,10 @@ pub enum JobChange {
     Promote { job: JobId, version: u32, reason: String },
     /// Records that a client runs `command` in one of the job's tasks, and answers with that task.
     Exec { job: JobId, task: Option<TaskId>, command: String },
+    /// Keeps, holds up or drops a service's version that waits for the jobs in its `after`.
+    Deferral(crate::DeferralChange),
+    /// Gives a service with `every_host` one place for each host that suits it now.
+    FollowHosts(JobId),
 }
 
 impl JobChange {
@@ -57,6 +61,7 @@ impl JobChange {
         match self {
             Self::Confirm(job)
             | Self::StopJob(job)
+            | Self::FollowHosts(job)
             | Self::Size { job, .. }
             | Self::NoteScaling { job, .. }
             | Self::Block { job, .. }
@@ -72,6 +77,7 @@ impl JobChange {
             Self::Declare(_)
             | Self::Refuse { .. }
             | Self::Revive(_)
+            | Self::Deferral(_)
             | Self::RefuseRoom { .. }
             | Self::Expect(_) => (None, [None; 2]),
         }
@@ -135,6 +141,8 @@ impl JobChange {
             Self::Exec { job, task, command } => {
                 receipt.placements.push(ledger.note_exec(*job, *task, command)?)
             }
+            Self::Deferral(change) => change.apply(ledger, receipt)?,
+            Self::FollowHosts(job) => ledger.follow_hosts(*job)?,
             Self::Expect(foreseen) if foreseen.holds(ledger) => {}
             Self::Expect(_) => return Err(Conflict::Premise.into()),
         }

@@ -1,6 +1,6 @@
 //! Which run of a job stands for a scheduled time, among extra runs and across new versions.
 
-use tailbound_model::{JobId, JobKey, UnixMillis};
+use tailbound_model::{JobId, JobKey, JobSpec, UnixMillis};
 
 use super::{BatchRun, Occasion};
 use crate::{Job, Ledger};
@@ -58,11 +58,9 @@ impl Ledger {
         &self,
         job: &JobKey,
         time: UnixMillis,
-        names_it: impl FnOnce(&str) -> bool,
+        names_it: impl FnOnce(&JobSpec) -> bool,
     ) -> Option<u32> {
-        self.with_job(job, |job| {
-            job.schedule().is_some_and(names_it).then(|| job.run_of_time(time))
-        })?
+        self.with_job(job, |job| names_it(job.spec()).then(|| job.run_of_time(time)))?
     }
 
     /// Completes a new `run` of a job with a schedule.

@@ -226,7 +226,8 @@ pub(super) fn fit_replicas<'a>(
         return Err(why_it_leaves(survey, host, search));
     }
     // A sick host is only for a replica that is owed, and would otherwise run nowhere.
-    if host.sickness().is_some() && (search.urgency == Urgency::New || !search.avoid.is_empty()) {
+    let has_a_choice = search.urgency == Urgency::New && !search.job.spec().template.every_host;
+    if host.sickness().is_some() && (has_a_choice || !search.avoid.is_empty()) {
         return Err(Miss::Sick(host.id));
     }
     let fit = survey.fit(host, search.job, search.job.size(), search.urgency)?;
@@ -256,6 +257,7 @@ fn filled<'a>(job: &Job, host: &Host, taken: u32) -> Miss<'a> {
     let free = host.free() - std::iter::repeat_n(size, taken as usize).sum();
     let fixed_port = job.spec().template.ports.values().find(|port| **port != 0);
     match fixed_port {
+        _ if job.spec().template.every_host => Miss::Port(super::fit::ONE_TO_A_HOST),
         Some(port) => Miss::Port(*port),
         None if size.cpu > free.cpu => Miss::Cpu { free: free.cpu },
         None if size.memory > free.memory => Miss::Memory { free: free.memory },

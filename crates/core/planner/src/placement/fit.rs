@@ -14,6 +14,9 @@ use super::{
 use crate::capacity::even_rate;
 use crate::measured::{HostView, Survey};
 
+/// Stands for the port that keeps two replicas of a job with `every_host` apart. No fixed port is 0.
+pub(super) const ONE_TO_A_HOST: u16 = 0;
+
 /// Use up to this multiple of a reservation is noise, and is not held against the host.
 pub(crate) const USE_TOLERANCE: f32 = 1.1;
 /// So is this much more, since a host's counters are not all read at the same instant.
@@ -158,6 +161,7 @@ impl Miss<'_> {
             Self::Cpu { free } => format!("{free} free, {} short", need.cpu - free),
             Self::Memory { free } => format!("{free} free, {} short", need.memory - free),
             Self::Overbooked => "it has less than is committed on it".into(),
+            Self::Port(ONE_TO_A_HOST) => "it has its replica of this job".into(),
             Self::Port(port) => format!("another task holds port {port}"),
             Self::Unmeasured(job) => {
                 format!("{} is busy, and its requests cannot be timed", name(job))
@@ -288,6 +292,12 @@ impl<'a> Survey<'a> {
             task.class.is_committed() || !job.class().is_committed() || must_serve_on(job, task)
         };
         let mut room = u32::MAX;
+        if spec.template.every_host {
+            if host.tasks.values().any(|task| task.job == job.id && Some(task.id) != except) {
+                return Err(Miss::Port(ONE_TO_A_HOST));
+            }
+            room = 1;
+        }
         for port in fixed_ports(&spec.template.ports) {
             if self.port_holders(host, port).any(|task| Some(task.id) != except && stays(task)) {
                 return Err(Miss::Port(port));

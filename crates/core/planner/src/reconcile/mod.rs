@@ -11,6 +11,7 @@ mod canary;
 mod closed;
 mod control;
 mod depend;
+mod every_host;
 mod habits;
 mod lives;
 mod overbooked;
@@ -81,7 +82,7 @@ impl Planner {
     /// or so. Returns the jobs that needed something, in the order in which they should get it.
     pub fn reconcile(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono) -> Vec<JobId> {
         self.agenda.follow(&Survey { ledger: draft.ledger(), fleet, now });
-        let mut needy = Vec::new();
+        let mut needy = self.review_deferred(draft, fleet, now);
         for is_short in [true, false] {
             let mut cost = 0;
             while cost < TASKS_PER_CALL {
@@ -112,7 +113,7 @@ impl Planner {
     fn attend(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono, id: JobId) -> (usize, Pace) {
         let survey = Survey { ledger: draft.ledger(), fleet, now };
         let Some(job) = survey.ledger.tended_from(id).next().filter(|job| job.id == id) else {
-            return (0, Pace::Resting);
+            return (self.release(draft, fleet, now, id).into(), Pace::Resting);
         };
         let mut transaction = Transaction::new(survey.ledger);
         let pace = if job.spec().shape.is_batch() {
@@ -144,10 +145,10 @@ impl Planner {
     fn tend(&mut self, survey: &Survey, transaction: &mut Transaction, roster: &Roster) {
         let job = roster.job;
         replace::stop_withheld(survey, transaction, job);
+        let mut stuck = every_host::follow_hosts(survey, transaction, job).err();
         if !transaction.is_empty() {
             return;
         }
-        let mut stuck = None;
         if rollout::is_to_be_undone(survey, job) {
             stuck = self.undo(survey, transaction, roster);
         } else if !self.prove(survey, transaction, roster) {
@@ -194,6 +195,7 @@ impl Planner {
             return job.blocked.clone();
         }
         let duties = match roster.is_settled() {
+            _ if job.spec().template.every_host => &[],
             true => &UPKEEP[..],
             false if roster.only_awaits_promotion() => &canary::UPKEEP,
             false if rollout::is_to_be_undone(survey, job) => &[],

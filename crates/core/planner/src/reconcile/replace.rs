@@ -116,6 +116,7 @@ impl Survey<'_> {
         let jobs = jobs.into_iter().filter_map(|id| draining.job(id));
         let mut planner = Planner::new(0);
         jobs.filter(|job| !job.stopped && job.class().is_committed())
+            .filter(|job| !job.spec().template.every_host)
             .filter_map(|job| {
                 let mut own = host.tasks.values().filter(|task| task.job == job.id);
                 if let Some(bound) = own.find(|task| task.volume.is_some() && !task.is_stopping()) {

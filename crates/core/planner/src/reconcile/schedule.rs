@@ -1,9 +1,8 @@
 //! Starts the runs of a batch job with a cron schedule.
 
-use chrono::DateTime;
-use croner::Cron;
+use tailbound_jobfile::Schedule;
 use tailbound_ledger::{BatchChange, Change, Job, RunTerms, Transaction};
-use tailbound_model::UnixMillis;
+use tailbound_model::{JobSpec, UnixMillis};
 
 use super::step;
 use crate::Survey;
@@ -15,24 +14,18 @@ impl Survey<'_> {
     /// The first time in the job's schedule after its last scheduled run. If a wrong clock has dated
     /// that in the future, it is the first since a minute ago, whose run then mends the date.
     pub fn next_run(&self, job: &Job) -> Option<UnixMillis> {
-        let cron: Cron = job.schedule()?.parse().ok()?;
+        let schedule = Schedule::of(job.spec())?;
         let now = self.ledger.stamp().wall.0;
         let is_misdated = job.scheduled.0 > now.saturating_add(MINUTE_MS);
         let last = if is_misdated { now.saturating_sub(MINUTE_MS) } else { job.scheduled.0 };
-        let last = DateTime::from_timestamp((last / 1000) as i64, 0)?;
-        let next = cron.find_next_occurrence(&last, false).ok()?;
-        Some(UnixMillis(next.timestamp_millis().try_into().ok()?))
+        schedule.first_after(UnixMillis(last))
     }
 
     /// Ties the run of the job's latest scheduled time to its predecessors' runs of that time.
     fn terms_of_due_run(&self, job: &Job) -> Option<RunTerms> {
-        let cron: Cron = job.schedule()?.parse().ok()?;
-        let now = DateTime::from_timestamp((self.ledger.stamp().wall.0 / 1000) as i64, 0)?;
-        let due = cron.find_previous_occurrence(&now, true).ok()?;
-        let time = UnixMillis(due.timestamp_millis().try_into().ok()?);
-        let names_it = |schedule: &str| {
-            schedule.parse::<Cron>().and_then(|it| it.is_time_matching(&due)).unwrap_or(false)
-        };
+        let time = Schedule::of(job.spec())?.latest_until(self.ledger.stamp().wall)?;
+        let names_it =
+            |spec: &JobSpec| Schedule::of(spec).and_then(|it| it.latest_until(time)) == Some(time);
         let after = job
             .spec()
             .predecessors()

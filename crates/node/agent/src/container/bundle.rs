@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use rustix::termios::Winsize;
 use serde_json::{Value, json};
 
-use super::{ImageConfig, confine};
+use super::{ImageConfig, confine, mounts::Source};
 use crate::{
     accounts,
     keeper::{self, Launch},
@@ -46,7 +46,7 @@ pub fn spec(
     image: ImageConfig,
     launch: &Launch,
     user: u32,
-    (work, volumes): (&Path, &[PathBuf]),
+    (work, volumes, chosen): (&Path, &[PathBuf], &[(String, Source)]),
 ) -> anyhow::Result<Value> {
     let from_image = image.entrypoint.into_iter().chain(image.cmd).flatten().collect();
     let args: &Vec<String> = if launch.command.is_empty() { &from_image } else { &launch.command };
@@ -80,6 +80,11 @@ pub fn spec(
         bind("/etc/passwd", &bundle.join("passwd"), "ro"),
         bind("/etc/group", &bundle.join("group"), "ro"),
     ];
+    mounts.extend(chosen.iter().map(|(path, source)| match source {
+        Source::Writable(folder) => bind(path, folder, "rw"),
+        Source::ReadOnly(file) => bind(path, file, "ro"),
+        Source::Memory => mount(path, "tmpfs", "nosuid,nodev,mode=1777"),
+    }));
     mounts.extend(volumes.iter().map(|path| bind(&path.to_string_lossy(), path, "rw")));
     let resolver = ["/etc/resolv.conf", "/etc/hosts"].into_iter().filter(|f| Path::new(f).exists());
     mounts.extend(resolver.map(|file| bind(file, Path::new(file), "ro")));

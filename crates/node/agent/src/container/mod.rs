@@ -8,6 +8,7 @@
 mod bundle;
 mod confine;
 pub mod init;
+mod mounts;
 mod removal;
 mod signal;
 
@@ -93,6 +94,10 @@ pub struct Image {
     pub name: String,
     /// The host's folders that it sees, at the same paths.
     pub mounts: Vec<PathBuf>,
+    /// For its `args` and `mounts`.
+    pub template: std::sync::Arc<tailbound_model::Template>,
+    /// The path of each volume.
+    pub volumes: Vec<(String, PathBuf)>,
     /// How long its command may run.
     pub timeout: Option<std::time::Duration>,
     /// Gives the task's launch again, with the `OTEL_*` variables weighed against these of the image too.
@@ -103,7 +108,7 @@ type Variables = BTreeMap<String, String>;
 
 /// Readies a fresh copy of `image`, and turns `launch` into the command that runs it there.
 pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::Result<Launch> {
-    let Image { name: image, mounts, timeout, launch_over } = image;
+    let Image { name: image, mounts, template, volumes, timeout, launch_over } = image;
     let user = launch.user.context("containers need an agent that runs as root")?;
     ensure!(
         !LOCAL_TRANSPORTS.iter().any(|prefix| image.starts_with(prefix)),
@@ -160,7 +165,12 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     signal::remember(&bundle, config.stop_signal.as_deref())?;
     init::remember_timeout(&bundle, *timeout)?;
     bundle::write_accounts(&bundle, &root, &launch, user)?;
-    let spec = bundle::spec(&bundle, &root, config, &launch, user, (&folder.work(task), mounts))?;
+    if template.args {
+        launch.command.splice(..0, config.entrypoint.clone().into_iter().flatten());
+    }
+    let chosen = mounts::sources(&bundle, template, volumes, &launch.delivery)?;
+    let seen = (&*folder.work(task), &mounts[..], &chosen[..]);
+    let spec = bundle::spec(&bundle, &root, config, &launch, user, seen)?;
     std::os::unix::fs::symlink(layer, bundle.join(LAYER))?;
     fs::write(bundle.join(SPEC), spec.to_string())?;
     let command = init::COMMAND.map(String::from).into_iter();

@@ -37,6 +37,11 @@ pub struct Delivery {
     pub secrets: Option<PathBuf>,
 }
 
+fn mode(contents: &[u8]) -> u32 {
+    let starts = [b"#!", "\u{feff}#!".as_bytes(), b"\x7fELF"];
+    if starts.iter().any(|it| contents.starts_with(it)) { PROGRAM } else { PLAIN }
+}
+
 impl Delivery {
     /// `expand` fills in `${PORT}` and the like.
     pub fn new(
@@ -64,6 +69,17 @@ impl Delivery {
         self.downloads.is_empty() && self.files.is_empty() && self.secret_files.is_empty()
     }
 
+    /// The contents of one of the job's files, unless it is a secret.
+    pub fn contents(&self, path: &str) -> Option<(&[u8], u32)> {
+        self.files.iter().find(|it| it.0 == path).map(|(_, bytes)| (&bytes[..], mode(bytes)))
+    }
+
+    /// Where one of its secret files is kept.
+    pub fn secret_file(&self, path: &str) -> Option<PathBuf> {
+        let position = self.secret_files.iter().position(|it| it == path)?;
+        secrets::files_in(self.secrets.as_ref()?).nth(position)
+    }
+
     pub fn fetches(&self) -> impl Iterator<Item = &(Fetch, PathBuf)> {
         self.downloads.iter()
     }
@@ -85,9 +101,7 @@ impl Delivery {
                 .with_context(|| format!("cannot unpack {}", fetch.shown()))?;
             }
             for (path, bytes) in &self.files {
-                let bom = "\u{feff}#!".as_bytes();
-                let is_program = [b"#!", bom, b"\x7fELF"].iter().any(|it| bytes.starts_with(it));
-                (work.file(path.as_ref(), if is_program { PROGRAM } else { PLAIN }, &bytes[..]))
+                (work.file(path.as_ref(), mode(bytes), &bytes[..]))
                     .with_context(|| format!("cannot write the file {path}"))?;
             }
             let places = self.secrets.iter().flat_map(|folder| secrets::files_in(folder));

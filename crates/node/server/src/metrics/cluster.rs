@@ -44,6 +44,7 @@ impl Collector for Scrape {
             hosts(&mut out, &fleet, &survey)?;
             work(&mut out, &fleet, survey.ledger)?;
             teams::write(&mut out, survey.ledger)?;
+            super::schedules::write(&mut out, &survey)?;
             services::write(&mut out, &fleet, survey.ledger, replica.hub.totals())
         })
     }

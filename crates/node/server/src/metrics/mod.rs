@@ -1,6 +1,7 @@
 //! `GET /metrics`: this server's own meters, and the cluster as it sees it.
 
 mod cluster;
+mod schedules;
 mod services;
 mod teams;
 mod writer;

@@ -66,6 +66,7 @@ fn applied(receipt: Receipt) -> Json<Applied> {
         version: receipt.version.into(),
         changed: !receipt.unchanged,
         run: receipt.run,
+        deferred: receipt.deferred,
         placements: receipt.placements.into_iter().map(views::placement).collect(),
     })
 }

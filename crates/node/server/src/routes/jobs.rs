@@ -34,11 +34,20 @@ pub async fn list(
         let recorded: Vec<_> = recorded.take(if all { size + 1 } else { 0 }).collect();
         let kept = ledger.jobs_after(after).filter(|job| scope.shows(job.name().team()));
         let kept = kept.filter(|job| !job.stopped || all).take(size + 1);
-        let mut jobs: Vec<_> = kept.chain(&recorded).collect();
-        jobs.sort_by(|a, b| a.name().cmp(b.name()));
-        let (jobs, next) = paging::cut(jobs.into_iter(), size, |job| job.name().clone());
+        let jobs = kept.chain(&recorded).map(|job| (job.spec(), Some(job)));
+        let waiting = ledger.waiting_versions().map(|(_, spec)| (&**spec, None));
+        let waiting =
+            waiting.filter(|(it, _)| it.name.as_str() > after && scope.shows(it.name.team()));
+        let mut jobs: Vec<_> = jobs.chain(waiting).collect();
+        jobs.sort_by(|a, b| a.0.name.cmp(&b.0.name));
+        jobs.dedup_by(|a, b| a.0.name == b.0.name);
+        let (jobs, next) = paging::cut(jobs.into_iter(), size, |(spec, _)| spec.name.clone());
         let jobs = replica.measurements.survey(&ledger, |survey| {
-            one_by_one(jobs).map(|job| views::job_summary(&survey, job)).collect()
+            let summary = |(spec, job)| match job {
+                Some(job) => views::job_summary(&survey, job),
+                None => super::deferred::summary(&ledger, spec),
+            };
+            one_by_one(jobs).map(summary).collect()
         });
         Ok(JobList { jobs, next })
     })

@@ -6,6 +6,7 @@ mod access;
 mod capacity;
 mod changes;
 pub mod cluster;
+pub(crate) mod deferred;
 mod discovery;
 mod enrolment;
 mod events;
@@ -393,5 +394,13 @@ fn with_record(ledger: Arc<Ledger>, name: &JobKey) -> Arc<Ledger> {
 }
 
 fn find_job<'a>(ledger: &'a Ledger, name: &JobKey) -> ApiResult<&'a Job> {
-    ledger.job_named(name.as_str()).ok_or_else(|| Refusal::UnknownJob(name.clone()).into())
+    ledger.job_named(name.as_str()).ok_or_else(|| no_such_job(ledger, name))
+}
+
+fn no_such_job(ledger: &Ledger, name: &JobKey) -> crate::http::ApiError {
+    let mut error = crate::http::ApiError::from(Refusal::UnknownJob(name.clone()));
+    if let Some(mark) = deferred::mark(ledger, name) {
+        error.error.message = format!("{name} has not started: {}", mark.reason);
+    }
+    error
 }

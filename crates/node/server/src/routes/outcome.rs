@@ -8,7 +8,7 @@ use tailbound_ledger::Job;
 use tailbound_model::JobKey;
 use tailbound_planner::{Awaited, Fate, Survey};
 
-use super::{find_job, jobs::notes, with_record};
+use super::{deferred, find_job, jobs::notes, with_record};
 use crate::{
     http::{ApiError, ApiResult, Cleared, Name, Query, json_aside},
     replica::Replica,
@@ -23,6 +23,28 @@ pub async fn read(
 ) -> ApiResult<Response> {
     json_aside(move || {
         let ledger = with_record(ledger, &name);
+        let mut query = query;
+        let is_bare = (query.version, query.run, query.stop) == (None, None, None);
+        let waiting = ledger.deferred(&name).filter(|it| is_bare && it.spec().is_some());
+        if let Some(index) = query.deferred.or(waiting.map(|it| it.index)) {
+            match deferred::version(&ledger, &name, index) {
+                Ok(version) => query.version = Some(version.into()),
+                Err(outcome) => return Ok(outcome),
+            }
+        }
+        if query.stop == Some(true)
+            && ledger.job_named(name.as_str()).is_none()
+            && let Some(Err(never)) =
+                ledger.deferred(&name).map(|it| deferred::version(&ledger, &name, it.index))
+            && never.state == OutcomeState::Failed
+        {
+            return Ok(JobOutcome {
+                state: OutcomeState::Succeeded,
+                stop: Some(true),
+                deferred: None,
+                ..never
+            });
+        }
         let job = find_job(&ledger, &name)?;
         let awaited = awaited(job, query)?;
         Ok(replica.measurements.survey(&ledger, |survey| answer(&survey, job, awaited)))
@@ -67,8 +89,8 @@ fn answer<'a>(survey: &Survey<'a>, job: &'a Job, awaited: Awaited) -> JobOutcome
     {
         message += &format!("; it is not known to be healthy, since {}", doubt.cause);
     }
-    let plain =
-        JobOutcome { state, message, version: None, run: None, overlapping: None, stop: None };
+    let (version, run, overlapping, stop, deferred) = Default::default();
+    let plain = JobOutcome { state, message, version, run, overlapping, stop, deferred };
     match awaited {
         Awaited::Version(version) => JobOutcome { version: Some(version.into()), ..plain },
         Awaited::Run(id) => JobOutcome { run: Some(id), ..plain },

@@ -81,7 +81,12 @@ fn rehearse(replica: &Replica, draft: &mut Draft, spec: Arc<JobSpec>) -> ApiResu
         run: None,
     };
     let command = replica.measurements.survey(draft.ledger(), |survey| {
-        Planner::new(rand::random()).admit(survey, &Request::Submit { spec }, None, None)
+        Planner::new(rand::random()).without_waiting().admit(
+            survey,
+            &Request::Submit { spec },
+            None,
+            None,
+        )
     });
     match draft.push(command) {
         Outcome::Accepted(Receipt { mut placements, displaced, run, .. }) => {

@@ -83,7 +83,8 @@ pub fn of(survey: &Survey, recent: &Excerpt, job: &Job, only: Option<&HostName>)
 
 fn of_job(survey: &Survey, job: &Job) -> impl Iterator<Item = String> {
     let (declared, learned) = (job.spec(), &job.current);
-    let sized = (declared.cpu, declared.shape.count()) != (learned.cpu, learned.full_count());
+    let sized = (declared.cpu, declared.shape.count()) != (learned.cpu, learned.full_count())
+        && !declared.template.every_host;
     let rollout = crate::routes::versions::rollout(survey, job);
     let general = [
         survey.explain_queue(job),

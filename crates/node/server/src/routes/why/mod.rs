@@ -68,7 +68,7 @@ fn why(survey: &Survey, recent: &Excerpt, name: JobKey, only: Option<&HostName>)
             findings::summary(survey, job) + &refusal.unwrap_or_default()
         }
         (None, Some(reason)) => format!("{name} was refused: {reason}"),
-        (None, None) => return Err(Refusal::UnknownJob(name).into()),
+        (None, None) => return Err(super::no_such_job(survey.ledger, &name)),
     };
     let mut findings = job.map(|job| findings::of(survey, recent, job, only)).unwrap_or_default();
     findings.extend(job.into_iter().flat_map(|job| callers::findings(survey, recent, job, only)));

@@ -1,0 +1,246 @@
+//! Replaces the names by which programs reached each other with the addresses that `calls` gives.
+
+use std::{collections::BTreeMap, ops::Range, sync::LazyLock};
+
+use regex_lite::Regex;
+
+use crate::{
+    Note,
+    Weight::{Changed, Fix},
+    job::{Application, Host, Job, Mounted, pattern},
+};
+
+/// The ports of images that manifests seldom spell out.
+#[rustfmt::skip]
+const USUAL_PORTS: &[(&str, u16)] = &[
+    ("postgres", 5432), ("postgresql", 5432), ("postgis", 5432), ("mysql", 3306), ("mariadb", 3306),
+    ("redis", 6379), ("valkey", 6379), ("mongo", 27017), ("memcached", 11211), ("rabbitmq", 5672),
+];
+/// A smaller number after a name is more likely a version, as in `postgres:16`.
+const LEAST_PORT: u16 = 80;
+
+static NAME: LazyLock<Regex> = LazyLock::new(|| pattern(r"([\w.-]+)(?::(\d+)\b)?"));
+static HOST_VARIABLE: LazyLock<Regex> =
+    LazyLock::new(|| pattern(r"(?i)^(.*?)(HOST_?NAME|HOSTS?|SERVERS?|ADDR(?:ESS)?|ENDPOINT)$"));
+static BEFORE_A_HOST: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(r#"(?i)(-h|-z\w*|host|hostname|server|nslookup)["']?\s*[=:]?\s*["']?$"#)
+});
+
+/// A place where a text names a job.
+struct Mention<'a> {
+    span: Range<usize>,
+    host: &'a Host,
+    /// The job's own port that is meant.
+    port: Option<u16>,
+    /// Whether `host:port` may take its place.
+    is_address: bool,
+}
+
+fn host_named<'a>(hosts: &'a [Host], name: &str) -> Option<&'a Host> {
+    let short = name.trim_end_matches(".cluster.local").trim_end_matches(".svc");
+    hosts.iter().find(|it| it.name == short)
+}
+
+fn mentions<'a>(hosts: &'a [Host], text: &str) -> Vec<Mention<'a>> {
+    let mention = |found: regex_lite::Captures| {
+        let (span, host) = (found.get(0)?.range(), host_named(hosts, &found[1])?);
+        let (before, after) = (&text[..span.start], &text[span.end..]);
+        let rest_of_authority = after.split(['/', ' ', '\n', ',', '?']).next().unwrap_or_default();
+        if rest_of_authority.contains('@') || after.starts_with("://") {
+            return None;
+        }
+        let port = found.get(2).and_then(|it| it.as_str().parse::<u16>().ok());
+        let port = port.filter(|it| *it >= LEAST_PORT);
+        let word = before.rsplit(char::is_whitespace).next().unwrap_or_default();
+        let is_in_url = word.ends_with("://") || word.ends_with('@') && word.contains("://");
+        let is_address = port.is_some() || is_in_url && !after.starts_with(':');
+        let port = port.or(word.ends_with("http://").then_some(80));
+        let port = port.map(|port| host.ports.get(&port).copied().unwrap_or(port));
+        let lead = &before[before.floor_char_boundary(before.len().saturating_sub(16))..];
+        (is_address || is_in_url || BEFORE_A_HOST.is_match(lead)).then_some(Mention {
+            span,
+            host,
+            port,
+            is_address,
+        })
+    };
+    NAME.captures_iter(text).filter_map(mention).collect()
+}
+
+/// The job that a variable such as `DB_HOST=db` names, and the variable that would hold its port.
+fn bare_host<'a>(hosts: &'a [Host], variable: &str, value: &str) -> Option<(&'a Host, String)> {
+    let (host, found) = (host_named(hosts, value)?, HOST_VARIABLE.captures(variable)?);
+    let port = if found[2].chars().any(char::is_lowercase) { "port" } else { "PORT" };
+    Some((host, format!("{}{port}", &found[1])))
+}
+
+fn texts(job: &Job) -> impl Iterator<Item = &str> {
+    let files = job.mounts.values().filter_map(|it| match it {
+        Mounted::File(bytes, _) => str::from_utf8(bytes).ok(),
+        _ => None,
+    });
+    job.words.iter().chain(job.env.values()).map(String::as_str).chain(files)
+}
+
+/// A job has one address, so that leads to the port which its callers name most.
+fn choose_ports(Application { jobs, hosts, .. }: &mut Application) {
+    let mut votes = BTreeMap::<String, BTreeMap<u16, u32>>::new();
+    for job in jobs.iter() {
+        let named = texts(job).flat_map(|text| mentions(hosts, text)).map(|it| (it.host, it.port));
+        let bare = job.env.iter().filter_map(|(name, value)| {
+            let (host, port) = bare_host(hosts, name, value)?;
+            let port = job.env.get(&port)?.parse().ok();
+            Some((host, port.map(|port| host.ports.get(&port).copied().unwrap_or(port))))
+        });
+        for (host, port) in named.chain(bare).filter(|(host, _)| host.job != job.name) {
+            port.into_iter().for_each(|it| {
+                *votes.entry(host.job.clone()).or_default().entry(it).or_default() += 1
+            });
+        }
+    }
+    for job in jobs.iter_mut().filter(|job| !job.is_batch()) {
+        let named = votes.get(&job.name).and_then(|it| it.iter().rev().max_by_key(|it| it.1));
+        let image = job.fields.get("image").and_then(|it| it.as_str()?.rsplit('/').next());
+        let image = image.and_then(|it| it.split([':', '@']).next());
+        let usual = USUAL_PORTS.iter().find(|it| Some(it.0) == image).map(|it| it.1);
+        let usual = usual.filter(|it| job.ports.is_empty() || job.ports.contains(it));
+        if let Some(port) = named.map(|it| *it.0).or(usual) {
+            job.listen_first(port);
+        }
+    }
+}
+
+pub(crate) fn connect(application: &mut Application) {
+    choose_ports(application);
+    let Application { jobs, hosts, notes, secrets } = application;
+    let served = jobs.iter().filter(|job| !job.is_batch());
+    let ports =
+        BTreeMap::from_iter(served.map(|job| (job.name.clone(), job.ports.first().copied())));
+    hosts.retain(|host| ports.contains_key(&host.job));
+    for job in jobs.iter_mut() {
+        let mut rewriter = Rewriter { hosts, ports: &ports, notes };
+        rewriter.variables(job);
+        let line = job.words.join(" ");
+        let mut words = std::mem::take(&mut job.words);
+        words.iter_mut().for_each(|word| *word = rewriter.text(job, "command", word));
+        job.words = words;
+        // A flag and its host may be two words.
+        for it in mentions(hosts, &line).iter().filter(|it| !it.is_address) {
+            rewriter.left(job, "command", it.host);
+        }
+        rewriter.files(job);
+        for (variable, value) in job.secrets.clone().iter().map(|(name, it)| (name, &secrets[it])) {
+            let value = value.as_deref().unwrap_or_default();
+            let named = mentions(hosts, value).first().map(|it| it.host);
+            let named = named.or(bare_host(hosts, variable, value).map(|it| it.0));
+            named
+                .into_iter()
+                .for_each(|host| rewriter.left(job, &format!("the secret in {variable}"), host));
+        }
+        for other in job.after.difference(&job.calls).filter(|it| ports.contains_key(*it)) {
+            let address = variable(other);
+            notes.push(job.note(Fix, "", format!(
+                "it follows {other}, and no variable names that. If the program has the name built in, that will \
+                 not resolve: add calls = [\"{other}\"], and give the program ${{{address}}}"
+            )));
+        }
+    }
+    for job in jobs.iter().filter(|job| !job.fields.contains_key("expose")) {
+        let is_reached =
+            jobs.iter().any(|it| it.calls.contains(&job.name) || it.after.contains(&job.name));
+        if !is_reached && hosts.iter().any(|it| it.job == job.name && !it.ports.is_empty()) {
+            let text = "no variable names its Service. A program that has that name built in needs `calls`, since it will not resolve";
+            notes.push(job.note(Changed, "", text));
+        }
+    }
+}
+
+fn variable(job: &str) -> String {
+    tailbound_jobfile::address_variable(&job.parse().expect("a job's name is valid"))
+}
+
+struct Rewriter<'a> {
+    hosts: &'a [Host],
+    /// The port at which each service is called.
+    ports: &'a BTreeMap<String, Option<u16>>,
+    notes: &'a mut Vec<Note>,
+}
+
+impl Rewriter<'_> {
+    fn left(&mut self, job: &mut Job, field: &str, Host { name, job: callee, .. }: &Host) {
+        let address = variable(callee);
+        let fix = match *callee == job.name {
+            true => "a replica has no name of its own".into(),
+            false => format!(
+                "give the program ${{{address}.host}} and ${{{address}.port}}, or ${{{address}}} for both"
+            ),
+        };
+        job.calls.extend((*callee != job.name).then(|| callee.clone()));
+        self.notes.push(job.note(
+            Fix,
+            field,
+            format!("names {name}, which will not resolve; {fix}"),
+        ));
+    }
+
+    fn text(&mut self, job: &mut Job, field: &str, text: &str) -> String {
+        let mut rewritten = text.to_owned();
+        for Mention { span, host, port, is_address } in mentions(self.hosts, text).into_iter().rev()
+        {
+            let called = self.ports[&host.job];
+            if !is_address || host.job == job.name {
+                self.left(job, field, host);
+            } else if let Some(port) = port.filter(|it| Some(*it) != called) {
+                let text = format!(
+                    "names port {port} of {}, but `calls` leads only to its main port",
+                    host.job
+                );
+                self.notes.push(job.note(Fix, field, text));
+            } else {
+                rewritten.replace_range(span, &format!("${{{}}}", variable(&host.job)));
+                job.calls.insert(host.job.clone());
+            }
+        }
+        rewritten
+    }
+
+    fn variables(&mut self, job: &mut Job) {
+        for name in Vec::from_iter(job.env.keys().cloned()) {
+            let value = job.env[&name].clone();
+            let Some((host, port)) = bare_host(self.hosts, &name, &value) else {
+                let value = self.text(job, &name, &value);
+                job.env.insert(name, value);
+                continue;
+            };
+            if host.job == job.name || port == "PORT" || job.secrets.contains_key(&port) {
+                self.left(job, &name, host);
+                continue;
+            }
+            let address = variable(&host.job);
+            job.calls.insert(host.job.clone());
+            job.env.insert(name.clone(), format!("${{{address}.host}}"));
+            if job.env.insert(port.clone(), format!("${{{address}.port}}")).is_none() {
+                self.notes.push(job.note(Fix, &name, format!(
+                    "{} is reached at another port than its own. That is in {port}; check that the program reads this variable",
+                    host.job
+                )));
+            }
+        }
+    }
+
+    fn files(&mut self, job: &mut Job) {
+        let mut mounts = std::mem::take(&mut job.mounts);
+        for (path, mounted) in &mut mounts {
+            let Mounted::File(bytes, expands) = mounted else { continue };
+            let Ok(text) = str::from_utf8(bytes) else { continue };
+            if crate::secrets::is_in_file(text) {
+                let named = mentions(self.hosts, text);
+                named.iter().for_each(|it| self.left(job, path, it.host));
+                continue;
+            }
+            let rewritten = self.text(job, path, text);
+            (*expands, *bytes) = (rewritten != text, rewritten.into());
+        }
+        job.mounts = mounts;
+    }
+}
