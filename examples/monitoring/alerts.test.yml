@@ -94,6 +94,24 @@ tests:
           - { labels: '{alertname="TailboundCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="TailboundSiteCertificateExpiring"}', value: 1 }
 
+  - name: scheduled jobs that are new, mended, failing and stuck
+    interval: 1m
+    input_series:
+      - { series: 'tailbound_schedule_last_success_timestamp_seconds{service="new"}', values: 0+0x90 }
+      - { series: 'tailbound_schedule_last_failure_timestamp_seconds{service="new"}', values: 0+0x90 }
+      - { series: 'tailbound_schedule_next_run_timestamp_seconds{service="new"}', values: 86400+0x90 }
+      - { series: 'tailbound_schedule_last_success_timestamp_seconds{service="mended"}', values: 0+0x30 1800+0x59 }
+      - { series: 'tailbound_schedule_last_failure_timestamp_seconds{service="mended"}', values: 1+0x90 }
+      - { series: 'tailbound_schedule_last_success_timestamp_seconds{service="failing"}', values: 0+0x90 }
+      - { series: 'tailbound_schedule_last_failure_timestamp_seconds{service="failing"}', values: 0+0x30 1800+0x59 }
+      - { series: 'tailbound_schedule_next_run_timestamp_seconds{service="stuck"}', values: 600+0x90 }
+    promql_expr_test:
+      - expr: 'count by (alertname, service) (ALERTS{alertstate="firing",service!=""})'
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="TailboundScheduledRunFailed",service="failing"}', value: 1 }
+          - { labels: '{alertname="TailboundScheduledRunOverdue",service="stuck"}', value: 1 }
+
   - name: no server can be scraped
     interval: 1m
     input_series: []

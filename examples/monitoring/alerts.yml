@@ -105,6 +105,23 @@ groups:
           summary: "A job has waited half an hour without any task placed."
           runbook: docs/monitoring.md#hosts
 
+  - name: tailbound-schedules
+    rules:
+      - alert: TailboundScheduledRunFailed
+        expr: |
+          max by (service) (tailbound_schedule_last_failure_timestamp_seconds)
+            > max by (service) (tailbound_schedule_last_success_timestamp_seconds)
+        labels: { severity: ticket }
+        annotations:
+          summary: "The last run of {{ $labels.service }} failed or was skipped."
+          runbook: docs/monitoring.md#scheduled-jobs
+      - alert: TailboundScheduledRunOverdue
+        expr: time() - max by (service) (tailbound_schedule_next_run_timestamp_seconds > 0) > 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: "A run of {{ $labels.service }} was due over an hour ago, and has not started."
+          runbook: docs/monitoring.md#scheduled-jobs
+
   - name: tailbound-servers
     rules:
       # `absent` also covers servers that cannot be scraped at all.

@@ -86,6 +86,26 @@ fn a_batch_job_has_a_priority_and_a_timeout() {
 }
 
 #[test]
+fn what_an_imported_job_needs_reads_back_as_it_was() {
+    for fields in [
+        "every_host = true\nafter = ['migrate']",
+        "tasks = 1\nschedule = '@daily'\ntime_zone = 'america/new york'",
+        "volumes = ['data']\nfiles.a.text = ''\n[mounts]\n'/a'.file = 'a'\n'/b/'.volume = 'data'\n'/c'.tmpfs = true",
+    ] {
+        let spec = parse(format!("name = 'a'\nimage = 'a'\nargs = ['', '-v']\n{fields}")).unwrap();
+        assert!(spec.template.args && !spec.template.dotted_variables);
+        assert_eq!(parse(to_json(&spec).to_string()), Ok(spec));
+    }
+    // An older agent would leave these as they are, so it must not get such a job.
+    for (text, is_dotted) in
+        [("${ADDRESS_DB.port}", true), ("${secret.A}", true), ("${secret.B}", false)]
+    {
+        let spec = with(&format!("calls = ['db']\nsecrets.A = 'a'\nenv.X = '{text}'")).unwrap();
+        assert_eq!(spec.template.dotted_variables, is_dotted, "{text}");
+    }
+}
+
+#[test]
 fn reserved_jobs_and_those_with_volumes_stop_first() {
     let stops_first = |lines| with(lines).unwrap().stops_first();
     assert!(stops_first("class = 'reserved'") && stops_first("volumes = 'data'"));
@@ -120,6 +140,18 @@ fn fields_that_cannot_work_say_why() {
         ("protocol = 'http'\nidempotent = ['/orders/<uuid:id>']", "cannot check the condition"),
         ("protocol = 'http'\nidempotent = ['/orders/:id([0-9]+)']", "cannot check the condition"),
         ("protocol = 'https'", "write \"tcp\""),
+        ("time_zone = 'Europe/Berlin'", "is for a `schedule`"),
+        ("tasks = 1\nschedule = '@daily'\ntime_zone = 'EST'", "America/New_York"),
+        ("every_host = true\nreplicas = 2", "does not go with `every_host`"),
+        ("every_host = true\nclass = 'best-effort'", "does not go with `every_host`"),
+        ("every_host = true\ntasks = 2", "is for services"),
+        ("image = 'a'\nargs = ['b']", "is in place of `command`"),
+        ("mounts.'/a'.tmpfs = true", "is for an `image`"),
+        ("image = 'a'\nmounts.'/a'.volume = 'data'", "not a name in `volumes`"),
+        ("image = 'a'\nmounts.'/a'.file = 'a'", "not a path in `files`"),
+        ("image = 'a'\nmounts.'/a/../proc'.tmpfs = true", "an absolute path"),
+        ("image = 'a'\nmounts.'//proc/self'.tmpfs = true", "the host provides /proc"),
+        ("calls = ['db']\nenv.A = '${ADDRESS_DB.ip}'", "undeclared call"),
         ("max_processes = 0", "from 1 to"),
         ("measure = 'spans'", "add `promise`"),
         ("promise = 'p99 < 1s at 1 rps'\nmeasure = 'handler'", "\"requests\" or \"spans\""),

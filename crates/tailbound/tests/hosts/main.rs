@@ -5,6 +5,7 @@ mod callers;
 mod calls;
 mod canaries;
 mod capacity;
+mod chores;
 #[path = "../common/mod.rs"]
 mod common;
 mod crowds;

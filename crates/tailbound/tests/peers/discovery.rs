@@ -184,6 +184,8 @@ async fn prometheus_finds_the_tasks_and_agrees_with_the_api_on_their_latency() {
     let cluster = common::start(common::small_config(2)).await;
     common::submit(&cluster, SERVICE).await;
     let tasks = common::ready_tasks(&cluster, "web", 2).await;
+    let nightly = "name = 'nightly'\ncommand = ['true']\ntasks = 1\nschedule = '0 0 29 2 *'";
+    common::submit(&cluster, nightly).await;
     let prometheus = Prometheus::start(&cluster).await;
     let http = http();
     for task in tasks.iter().cycle().take(200) {

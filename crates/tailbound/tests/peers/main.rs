@@ -18,6 +18,7 @@ mod frozen_disk;
 mod full_disk;
 mod gateway;
 mod generated;
+mod importing;
 mod knobs;
 mod matrix;
 mod name_servers;

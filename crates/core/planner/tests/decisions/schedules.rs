@@ -12,7 +12,9 @@ use crate::{
 fn a_run_is_due_in_its_zone_and_follows_the_run_of_the_same_instant_in_another() {
     let mut world = world();
     world.accept("a ok; tasks = 1; schedule = '0 3 * * *'");
-    world.accept("b ok; tasks = 1; schedule = '0 12 * * *'; time_zone = 'Asia/Tokyo'; after = ['a']");
+    world.accept(
+        "b ok; tasks = 1; schedule = '0 12 * * *'; time_zone = 'Asia/Tokyo'; after = ['a']",
+    );
     let [a, b] = ["a", "b"].map(|job| world.survey().next_run(world.job(job)).unwrap());
     assert_eq!((a, a.0 / 3_600_000 % 24), (b, 3));
     world.skip(24 * 3600);
