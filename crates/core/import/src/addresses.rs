@@ -221,7 +221,7 @@ impl Rewriter<'_> {
             job.env.insert(name.clone(), format!("${{{address}.host}}"));
             if job.env.insert(port.clone(), format!("${{{address}.port}}")).is_none() {
                 self.notes.push(job.note(Fix, &name, format!(
-                    "{} is reached at another port than its own. That is in {port}; check that the program reads this variable",
+                    "{} is reached at another port than its own. If the program does not read {port}, give it ${{{address}}}, which has both",
                     host.job
                 )));
             }

@@ -8,7 +8,7 @@ use toml::{Table, Value};
 use crate::{
     Imported, Note,
     Weight::{self, Changed, Fix},
-    job::{Application, Check, Job, Mounted},
+    job::{Application, Check, Job, Mounted, pattern},
     units,
 };
 
@@ -90,6 +90,11 @@ fn settle_shape(job: &mut Job, notes: &mut Vec<Note>) {
         ));
     }
     job.set("warmup", (job.warmup > 0.0).then(|| units::time(job.warmup)));
+    // A command may repeat the number in `PORT`, which is about to change.
+    if let Some(port) = job.env.get("PORT").and_then(|it| it.parse::<u16>().ok()) {
+        let own = pattern(&format!(r"(^|[\s=])((?:0\.0\.0\.0|\[::\]|\*)?:)?{port}\b"));
+        job.words.iter_mut().for_each(|it| *it = own.replace_all(it, "$1$2$${PORT}").into());
+    }
     let words = (!job.words.is_empty()).then(|| job.words.clone());
     job.set(if job.replaces_entry_point { "command" } else { "args" }, words);
     for (field, names) in [("after", job.after.clone()), ("calls", job.calls.clone())] {

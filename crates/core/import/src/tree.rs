@@ -157,7 +157,7 @@ impl<'a> Node<'a> {
         if self.is_read() || is_empty {
             return;
         }
-        if self.is_touched() {
+        if self.is_touched() || self.path.is_empty() {
             return self.children().iter().for_each(Self::report_unread);
         }
         let (weight, text) = advice::on(&self.path);

@@ -51,6 +51,11 @@ pub(crate) fn read(path: &Path, around: &dyn Surroundings) -> Result<Vec<Value>,
     let documents: Result<Vec<Value>, _> = serde_saphyr::from_multiple_with_options(&text, options);
     documents.map_err(|error| match find(r"^[^#'\x22]*\{\{") {
         Some(line) => format!("{shown}: {error}; if line {line} is a template, render it first"),
-        None => format!("{shown}: {error}"),
+        None => match find("\u{a0}") {
+            Some(line) => format!(
+                "{shown}: {error}; line {line} has a no-break space, as pasted text often does"
+            ),
+            None => format!("{shown}: {error}"),
+        },
     })
 }

@@ -16,7 +16,16 @@ use crate::{
 
 const FORMS: &str = "write { volume = \"data\" }, { file = \"app.conf\" } or { tmpfs = true }";
 /// The host puts things of its own here.
-const TAKEN: [&str; 6] = ["/proc", "/sys", "/dev", "/task", "/etc/passwd", "/etc/group"];
+const TAKEN: [&str; 8] = [
+    "/proc",
+    "/sys",
+    "/dev",
+    "/task",
+    "/etc/passwd",
+    "/etc/group",
+    "/etc/hosts",
+    "/etc/resolv.conf",
+];
 
 pub(crate) fn mounts(
     node: &Node,

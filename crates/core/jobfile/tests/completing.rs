@@ -167,7 +167,7 @@ fn mistakes_in_files_and_downloads_are_named() {
         ("fetch = { url = 'http://a.example/..%2Fa', sha256 = 'DIGEST' }", "working folder"),
         ("fetch = { url = 'http://a.example/a.tar.xz', sha256 = 'DIGEST' }", "unpack = false"),
         ("fetch = { url = 'http://a.example/${V}', sha256 = 'DIGEST' }", "--set V="),
-        ("after = ['b']", "batch jobs"),
+        ("after = ['a']", "cycle"),
         ("after = ['a']\ntasks = 1", "cycle"),
     ] {
         let error = read(fields, &[]).unwrap_err();

@@ -389,7 +389,13 @@ fn the_schema_has_exactly_the_fields_that_are_written() {
     let mut written = to_json(&parse(FULL).unwrap()).as_object().unwrap().clone();
     let fetch = format!("fetch = {{ url = 'http://a.example/a', sha256 = '{}' }}", "0".repeat(64));
     let step = with(&format!("tasks = 1\nafter = ['first']\nfiles.b.text = ''\n{fetch}")).unwrap();
-    written.extend([batch, step].iter().flat_map(|it| to_json(it).as_object().unwrap().clone()));
+    let zoned = with("tasks = 1\nschedule = '@daily'\ntime_zone = 'Asia/Tokyo'").unwrap();
+    let daemon =
+        "name = 'a'\nimage = 'a'\nargs = ['a']\nevery_host = true\nmounts.'/a'.tmpfs = true";
+    let daemon = parse(daemon).unwrap();
+    written.extend(
+        [batch, step, zoned, daemon].iter().flat_map(|it| to_json(it).as_object().unwrap().clone()),
+    );
     written.extend(
         to_json(
             &with("class = 'reserved'\nreplace = 'start-first'\nreplicas = 2\ncanary.replicas = 1")

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, JobKey, JobSpec, RunState};
 
 use crate::{
-    Conflict, Event, EventKind, FINISHED_RETENTION, Job, Ledger, Receipt, Refusal, Rollout,
-    RunTerms, Steady, events::bounded, outcome::Rejection,
+    Cause, Conflict, Declaration, Event, EventKind, FINISHED_RETENTION, Job, Ledger, Receipt,
+    Refusal, Rollout, RunTerms, Steady, events::bounded, outcome::Rejection,
 };
 
 /// Of one team's services, those that may wait at once. The leader looks at each twice a second.
@@ -23,6 +23,8 @@ pub struct Deferred {
     pub id: JobId,
     /// The log index at which it was accepted, by which clients name it.
     pub index: u64,
+    /// The name of the token that asked for it.
+    pub by: Option<Arc<str>>,
     /// How far it has come.
     pub state: DeferredState,
     /// The log index at which that last changed, and the time.
@@ -172,7 +174,10 @@ impl Ledger {
 
     fn defer(&mut self, spec: &Arc<JobSpec>) -> Result<u64, Refusal> {
         let name = &spec.name;
-        if let Some(same) = self.deferred(name).filter(|it| it.spec() == Some(spec)) {
+        // One that is about to be dropped must not take this request with it.
+        if let Some(same) = self.deferred(name).filter(|it| it.spec() == Some(spec))
+            && !matches!(self.turn_of(spec, same.index), Turn::Never(_))
+        {
             return Ok(same.index);
         }
         let of_team = self.waiting_versions().filter(|(_, it)| it.name.team() == name.team());
@@ -188,15 +193,17 @@ impl Ledger {
         self.deferred = self.deferred.clone().into_iter().filter(|(_, it)| is_kept(it)).collect();
         self.last_job += 1;
         let (id, state) = (JobId(self.last_job), DeferredState::Waiting(spec.clone(), None));
-        self.deferred.insert(name.clone(), Deferred { id, index: changed.0, state, changed });
+        let (index, by) = (changed.0, self.events.by.clone());
+        self.deferred.insert(name.clone(), Deferred { id, index, by, state, changed });
         let reason = format!("a version that {}", self.explain_deferred(name).unwrap_or_default());
         self.record(Event::new(EventKind::Submitted).job(name).because(&*reason));
         Ok(changed.0)
     }
 
-    /// Notes that a client's file has become `version` of its job.
-    pub(crate) fn end_deferral(&mut self, spec: &Arc<JobSpec>, version: u32) {
-        let Some(waiting) = self.waiting_version(&spec.name) else { return };
+    /// A client's file ends the wait, whether it is the one that waited or another.
+    pub(crate) fn end_deferral(&mut self, Declaration { spec, parent, cause, .. }: &Declaration) {
+        let waiting = self.waiting_version(&spec.name).filter(|_| *cause == Cause::Submit);
+        let (Some(waiting), version) = (waiting, parent + 1) else { return };
         let state = match waiting == spec {
             true => DeferredState::Started(version),
             false => DeferredState::Dropped(format!("version {version} was applied in its place")),

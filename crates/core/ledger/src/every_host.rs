@@ -45,6 +45,9 @@ impl Ledger {
 
     /// Stops the replicas on hosts that no longer suit the service, and numbers the others' places anew.
     pub(crate) fn fit_places_to_hosts(&mut self, id: JobId) {
+        if !self.jobs[&id].spec().template.every_host {
+            return;
+        }
         let job = self.jobs[&id].clone();
         let places = self.places_on_hosts(&job);
         let (staying, leaving): (Vec<_>, Vec<_>) =

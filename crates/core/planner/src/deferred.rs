@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use tailbound_ledger::{
-    Change, DeferralChange, DeferredState, Draft, Job, JobChange, Outcome, Refusal, Transaction,
-    Turn,
+    Change, Command, DeferralChange, DeferredState, Draft, Job, JobChange, Outcome, Refusal,
+    Transaction, Turn,
 };
 use tailbound_model::{JobId, JobSpec, Mono};
 
@@ -91,7 +91,9 @@ impl Planner {
         let command = match survey.ledger.turn_of(spec, deferred.index) {
             Turn::Later(_) => return false,
             Turn::Never(reason) => change(DeferralChange::Drop(name.clone(), reason)).into(),
-            Turn::Come => self.admit(survey, &request, None, None),
+            Turn::Come => {
+                Command { by: deferred.by.clone(), ..self.admit(survey, &request, None, None) }
+            }
         };
         // Room comes and goes, as measurements do after a change of leader.
         if let [Change::Job(JobChange::RefuseRoom { no_room, .. })] = &command.changes[..] {

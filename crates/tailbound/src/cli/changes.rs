@@ -35,7 +35,7 @@ pub fn tell(session: &Session, job: &JobRef, applied: &Applied) {
     let version = applied.version;
     let what = match applied.changed {
         true if applied.deferred.is_some() => {
-            format!("Accepted {job}, whose new version waits for the jobs in its `after`")
+            format!("Accepted {job}, to start after the jobs that it follows")
         }
         true => format!("Accepted {job} version {version}{}", run_id(applied)),
         false => format!("No change: {job} is already at version {version}"),

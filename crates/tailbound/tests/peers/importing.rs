@@ -84,9 +84,9 @@ async fn a_compose_application_starts_in_order_and_a_failed_migration_holds_its_
     tailbound("apply 1 --wait").exits(0).says("web version 1 is rolled out");
     logs_with(&cluster, "web", "release 1 sees schema 1").await;
 
-    // It waits for a value that never comes, and then fails.
+    // This migration fails, once it is told to go on.
     import(2, "blpop go 0 && exit 7");
-    tailbound("apply 2").exits(0).says("Accepted web, whose new version waits");
+    tailbound("apply 2").exits(0).says("Accepted web, to start after");
     tailbound("status web").exits(0).says("its new version waits for run 2 of migrate");
     let push = format!("exec db -- redis-cli -p {port} -a {PASSWORD} lpush go 1");
     tailbound(&push).exits(0);

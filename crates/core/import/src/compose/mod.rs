@@ -83,6 +83,11 @@ pub(crate) fn read(
     let top = filled("the Compose file".into(), whole, &lookup)?;
     let project = Project { folder, around, lookup: &lookup, top: top.root() };
     service::read_all(&project, &services, application)?;
+    // A volume's bare name says nothing that its mounts have not.
+    let volumes = project.top.key("volumes");
+    if volumes.entries().iter().all(|(_, it)| !it.is_present()) {
+        volumes.pass();
+    }
     let objects = services.iter().map(|it| &it.1).chain([&top]);
     application.notes.extend(objects.flat_map(Object::finish));
     Ok(())

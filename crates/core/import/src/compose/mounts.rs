@@ -69,7 +69,9 @@ fn volume(project: &Project, node: &Node, job: &mut Job) {
         },
         None => (node.key("source").text(), node.key("target").text().unwrap_or_default()),
     };
-    node.text();
+    if node.text().is_some_and(|it| it.ends_with(":ro") && !it.starts_with(['.', '/', '~'])) {
+        node.remark(Changed, "a volume is never read-only");
+    }
     if node.key("type").is(&["tmpfs"]) {
         return job.mount(node, &target, Mounted::Tmpfs);
     }

@@ -157,7 +157,7 @@ fn a_password_is_taken_out_wherever_it_stands() {
 services:
   a:
     image: a
-    command: [run, --requirepass, first, --api-key=second, -pThird-3, "login --password 'fourth one'"]
+    command: [run, --requirepass, primus, --api-key=second, -pThird-3, "login --password 'fourth one'"]
     volumes: [./a.ini:/a.ini]
     environment:
       ROOT_PASSWORD: Third-3
@@ -169,7 +169,7 @@ services:
 "#;
     let imported = try_import(&[("c.yaml", text), ("a.ini", "[db]\npassword = eighth\n")]).unwrap();
     for secret in
-        ["first", "second", "Third-3", "fourth one", "fifth", "sixth", "sev@enth", "eighth"]
+        ["primus", "second", "Third-3", "fourth one", "fifth", "sixth", "sev@enth", "eighth"]
     {
         assert_hidden(&imported, secret);
     }
@@ -212,4 +212,14 @@ services:
     assert_eq!(noted(&imported, "service a", Fix), ["ADMIN", "CACHE_HOST", "command"]);
     assert!(imported.jobs["b"].contains("If the program has the name built in"));
     assert!(imported.jobs["api"].contains("no task may listen on port 80"));
+}
+
+#[test]
+fn a_program_that_reads_port_gets_any_port() {
+    let imported = import(
+        "services: {a: {image: a, command: -b 0.0.0.0:8000 --to far:8000, environment: [PORT=8000], ports: [8000]}}",
+    );
+    let a = job(&imported, "a");
+    assert_eq!(a["args"], json!(["-b", "0.0.0.0:${PORT}", "--to", "far:8000"]));
+    assert!(a["ports"].is_null() && a["env"].is_null() && a["ready"]["tcp"] == true);
 }

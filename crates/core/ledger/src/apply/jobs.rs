@@ -196,12 +196,8 @@ impl Ledger {
             None => self.set_routes(&spec.name, &spec.expose),
         }
         self.record(Event::new(EventKind::Submitted).job(&spec.name).because(&*reason));
-        if *cause == Cause::Submit {
-            self.end_deferral(spec, parent + 1);
-        }
-        if spec.template.every_host {
-            self.fit_places_to_hosts(id);
-        }
+        self.end_deferral(declaration);
+        self.fit_places_to_hosts(id);
         self.fill_queue(id);
         if !is_scheduled {
             self.open_run(id, Occasion::Request, &declaration.terms);

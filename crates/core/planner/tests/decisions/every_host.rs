@@ -50,7 +50,7 @@ fn it_follows_hosts_that_come_and_go_and_restarts_no_other_replica() {
 #[test]
 fn a_new_version_goes_host_by_host_and_a_bad_one_is_rolled_back() {
     let mut world = World::new(8, 2.0);
-    world.programs.insert("bad", Program { exit: Some(false), ..IDLE });
+    world.programs.insert("bad", Program { starts: false, ..IDLE });
     world.accept(LOGS);
     world.run(20);
     for program in ["two", "bad"] {

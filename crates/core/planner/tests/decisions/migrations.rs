@@ -11,7 +11,6 @@ const DB: &str = "db store; class = 'reserved'";
 fn world() -> World {
     let mut world = World::new(3, 4.0);
     world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
-    world.programs.insert("bad", Program { exit: Some(false), ..IDLE });
     world
 }
 
@@ -112,7 +111,8 @@ fn a_version_that_fails_and_is_rolled_back_starts_nothing_that_waited_for_it() {
     let mut world = world();
     world.accept(DB);
     world.run(20);
-    world.accept("db bad; class = 'reserved'");
+    world.programs.insert("crash", Program { starts: false, ..IDLE });
+    world.accept("db crash; class = 'reserved'");
     world.accept("migrate ok; tasks = 1; after = ['db']");
     world.accept("front page; after = ['db']");
     world.run(200);
@@ -120,6 +120,17 @@ fn a_version_that_fails_and_is_rolled_back_starts_nothing_that_waited_for_it() {
     assert_eq!(world.job("migrate").runs()[0].state, RunState::Skipped);
     assert_eq!(deferred(&world, "front"), DeferredState::Dropped("db was not rolled out".into()));
     assert_eq!(world.accept("front page; after = ['db']").deferred, None);
+}
+
+#[test]
+fn a_folder_that_is_applied_again_while_it_waits_loses_no_version() {
+    let mut world = in_a_migration();
+    let front = "front page; after = ['web']";
+    assert_eq!(world.accept(front).deferred, world.accept(front).deferred);
+    world.accept("web three; class = 'reserved'");
+    world.accept(front);
+    world.run(40);
+    assert_eq!(deferred(&world, "front"), DeferredState::Started(1));
 }
 
 #[test]
