@@ -168,6 +168,9 @@ fn print_job(job: &Job, tasks_shown: usize) {
     if let Some(lack) = job.rollout.as_ref().and_then(|it| it.unproved.as_ref()) {
         fact("Rollout", Text::styled(WARN, "unproved").then(format!(": {lack}")));
     }
+    for mark in summary.marks.iter().filter(|it| matches!(&*it.label, "waiting" | "not started")) {
+        fact("Rollout", Text::styled(WARN, &mark.reason));
+    }
     super::runs::print(job, tasks_shown == usize::MAX);
     if !job.tasks.is_empty() {
         say("");
