@@ -98,6 +98,7 @@ pub struct Ledger {
     pub(crate) timeline: tailbound_gate::Timeline,
     #[serde(default)]
     pub(crate) latency: crate::latency::Latency,
+    pub(crate) deferred: OrdMap<JobKey, crate::Deferred>,
 }
 
 /// Tasks by state. The last two count from the cluster's start.

@@ -53,6 +53,10 @@ pub enum JobChange {
     /// Refuses `job` for its team's quota, and conflicts if an entry from index `unseen` on may have
     /// lowered what the team holds.
     RefuseQuota { job: JobKey, reason: String, unseen: u64 },
+    /// Keeps, holds up or drops a service's version that waits for the jobs in its `after`.
+    Deferral(crate::DeferralChange),
+    /// Gives a service with `every_host` one place for each host that suits it now.
+    FollowHosts(JobId),
 }
 
 impl JobChange {
@@ -60,6 +64,7 @@ impl JobChange {
         match self {
             Self::Confirm(job)
             | Self::StopJob(job)
+            | Self::FollowHosts(job)
             | Self::Size { job, .. }
             | Self::NoteScaling { job, .. }
             | Self::Block { job, .. }
@@ -75,6 +80,7 @@ impl JobChange {
             Self::Declare(_)
             | Self::Refuse { .. }
             | Self::Revive(_)
+            | Self::Deferral(_)
             | Self::RefuseRoom { .. }
             | Self::RefuseQuota { .. }
             | Self::Expect(_) => (None, [None; 2]),
@@ -145,6 +151,8 @@ impl JobChange {
             Self::Exec { job, task, command } => {
                 receipt.placements.push(ledger.note_exec(*job, *task, command)?)
             }
+            Self::Deferral(change) => change.apply(ledger, receipt)?,
+            Self::FollowHosts(job) => ledger.follow_hosts(*job)?,
             Self::Expect(foreseen) if foreseen.holds(ledger) => {}
             Self::Expect(_) => return Err(Conflict::Premise.into()),
         }
