@@ -133,10 +133,16 @@ fn run(command: Command, json: bool) -> anyhow::Result<ExitCode> {
             run_node(|| tailbound_hierarchy::run(command))
         }
         Command::Agent(command) if command.is_urgent() => {
+            if matches!(command, tailbound_agent::Command::AgentRouterWorker { .. }) {
+                memory::use_small_pages();
+            }
             run_node(|| tailbound_agent::run(command))
         }
         Command::Agent(command) => tailbound_agent::run(command),
-        Command::Gateway(args) => run_node(|| tailbound_gateway::run(args)),
+        Command::Gateway(args) => {
+            memory::use_small_pages();
+            run_node(|| tailbound_gateway::run(args))
+        }
         Command::Janitor(command) => tailbound_devcluster::run(command),
         Command::Lab(Lab::Workloads(command)) => tailbound_workloads::run(command),
         Command::Lab(Lab::Hollow(args)) => tailbound_hollow::run(args),

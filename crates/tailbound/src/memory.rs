@@ -4,7 +4,8 @@
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Makes the process's memory follow its load, for about a tenth more CPU. With huge pages, each
-/// thread holds on to what the last burst of traffic made it take.
+/// thread holds on to what the last burst of traffic made it take. A burst also waits for each new
+/// huge page to be cleared, and on a virtual machine for the hypervisor to back it.
 ///
 /// Child processes inherit this, so a node that starts tasks must not call it.
 pub fn use_small_pages() {

@@ -29,7 +29,7 @@ use tailbound_router::{
 };
 use tailbound_transport::{Role, daemon, enrol::NodeArgs, vital};
 use tailbound_wire::RouteTable;
-use tokio::{sync::watch, time::sleep};
+use tokio::{sync::watch, task::block_in_place, time::sleep};
 
 use crate::{sockets::Inherited, source::Source};
 
@@ -167,13 +167,16 @@ impl Writer {
         let (mut callees, mut is_failing) = (self.uplink.callees(), false);
         loop {
             let latest = callees.borrow_and_update().clone();
-            let failure = self.addresses.describe(&self.folder, &latest).err();
+            // The threads that carry requests must not wait for the disk.
+            let failure = block_in_place(|| self.addresses.describe(&self.folder, &latest).err());
             if let Some(error) = failure.as_ref().filter(|_| !is_failing) {
                 tracing::warn!("cannot store the endpoints for the next start: {error}");
             }
             is_failing = failure.is_some();
             tokio::select! {
-                Ok(()) = tables.changed() => self.apply(&tables.borrow_and_update()),
+                Ok(()) = tables.changed() => {
+                    block_in_place(|| self.apply(&tables.borrow_and_update()));
+                }
                 _ = callees.changed() => {}
                 () = sleep(RETRY), if is_failing => {}
             }

@@ -93,12 +93,14 @@ impl Table {
     }
 
     fn reload(&self, address: Ipv4Addr) {
-        // Held while the file is read, so that an older text never replaces a newer one.
-        let mut services = self.services.write();
-        self.count(services.get(&address), -1);
-        match self.folder.entry(address) {
+        // Held while the file is read, so that an older text never replaces a newer one. Calls need
+        // only the other lock, and so never wait for the disk.
+        let mut jobs = self.jobs.lock();
+        let old = self.services.read().get(&address).cloned();
+        count(&mut jobs, old.as_deref(), -1);
+        let new = match self.folder.entry(address) {
             Ok(entry) => {
-                let kept = services.remove(&address).filter(|it| it.to == entry.to);
+                let kept = old.filter(|it| it.to == entry.to);
                 let service = kept.unwrap_or_else(|| Service::new(entry.to));
                 if let Some(callee) = entry.callee {
                     service
@@ -106,22 +108,25 @@ impl Table {
                         .store((self.is_guaranteed)(&service.to, &callee), Relaxed);
                     service.update(callee);
                 }
-                services.insert(address, service);
+                Some(service)
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                drop(services.remove(&address))
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) => {
+                tracing::warn!(%address, %error, "keeping a service's last endpoints");
+                old
             }
-            Err(error) => tracing::warn!(%address, %error, "keeping a service's last endpoints"),
-        }
-        self.count(services.get(&address), 1);
-        self.gate.set_jobs(*self.jobs.lock());
-    }
-
-    fn count(&self, service: Option<&Arc<Service>>, step: isize) {
-        let (Some(service), Jobs { guaranteed, others }) = (service, &mut *self.jobs.lock()) else {
-            return;
         };
-        let class = if service.is_guaranteed.load(Relaxed) { guaranteed } else { others };
-        *class = class.strict_add_signed(step);
+        count(&mut jobs, new.as_deref(), 1);
+        self.gate.set_jobs(*jobs);
+        let _replaced = match new {
+            Some(service) => self.services.write().insert(address, service),
+            None => self.services.write().remove(&address),
+        };
     }
+}
+
+fn count(Jobs { guaranteed, others }: &mut Jobs, service: Option<&Service>, step: isize) {
+    let Some(service) = service else { return };
+    let class = if service.is_guaranteed.load(Relaxed) { guaranteed } else { others };
+    *class = class.strict_add_signed(step);
 }
