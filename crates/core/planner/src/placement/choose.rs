@@ -57,6 +57,8 @@ struct Candidate<'a> {
     takes_port: bool,
     /// Whether batch work can write here without hurting a service, and the job would rather leave it so.
     is_for_writers: bool,
+    /// Other jobs that the host's loss would stop for good, if it would stop this one too.
+    pinned: usize,
     /// The job's replicas here, old and new.
     replicas: u32,
     /// The new ones, and the memory of each.
@@ -65,11 +67,12 @@ struct Candidate<'a> {
 }
 
 /// The least is the best. The last part is the candidate's position.
-type Rank = (bool, u32, bool, bool, bool, u32, usize);
+type Rank = (bool, u32, bool, bool, bool, usize, u32, usize);
 
 impl Candidate<'_> {
     /// One that is not sick first, then one emptier of this job, then one that is not on probation, then one
-    /// where no best-effort task has to make way, then one with ample room, then less pressed.
+    /// where no best-effort task has to make way, then one with ample room, then one that fewer
+    /// jobs are pinned to, then less pressed.
     fn rank(&self, position: usize) -> Reverse<Rank> {
         let displaces = self.size.0 * u64::from(self.added + 1) > self.host.spare_memory().0;
         let pressure = (self.fit.pressure * 1e6) as u32;
@@ -80,6 +83,7 @@ impl Candidate<'_> {
             self.host.is_on_probation(),
             displaces || self.takes_port,
             !self.is_ample,
+            self.pinned,
             pressure,
             position,
         ))
@@ -94,6 +98,16 @@ fn is_kept(survey: &Survey, host: &Host) -> bool {
     is_empty(host)
         && end <= survey.ledger.host_slots()
         && !(host.id.0 + 1..end).any(|id| is_empty(survey.ledger.host(HostId(id))))
+}
+
+/// Whether the job has one replica, which cannot leave its volumes' host.
+fn is_pinned(job: &Job) -> bool {
+    job.has_volumes() && job.current.replicas == 1
+}
+
+fn pinned_to(survey: &Survey, host: &Host) -> usize {
+    let holders = host.tasks.values().filter(|task| task.volume.is_some());
+    holders.filter(|task| survey.ledger.job(task.job).is_some_and(is_pinned)).count()
 }
 
 /// Whether the host should have a replica before one that is kept empty does.
@@ -172,6 +186,7 @@ pub(crate) fn choose_hosts(
                     is_ample,
                     takes_port,
                     is_for_writers: gathers && survey.bears_writers(host),
+                    pinned: if is_pinned(job) { pinned_to(survey, host) } else { 0 },
                     replicas,
                     added: 0,
                     size: job.size().memory,

@@ -315,3 +315,14 @@ fn a_folder_that_a_restore_came_too_late_for_is_listed_as_missing_until_it_is_ba
         assert_eq!(world.ledger.volumes_from(None).next().unwrap().is_missing, held.is_empty());
     }
 }
+
+#[test]
+fn the_only_replicas_of_databases_get_different_hosts() {
+    let mut world = World::new(8, 8.0);
+    for number in 0..6 {
+        world.accept(&format!("db{number} v1; class = 'reserved'; volumes = ['data']"));
+        world.run(2);
+    }
+    let hosts = BTreeSet::from_iter(volumes(&world).into_iter().map(|(_, host, _)| host));
+    assert_eq!(hosts.len(), 6);
+}
