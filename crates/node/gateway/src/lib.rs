@@ -24,12 +24,12 @@ use std::{
 use anyhow::{Context, Result};
 use tailbound_hierarchy::{Uplink, parse_address};
 use tailbound_router::{
-    Addresses, Folder, collect_reports,
+    Addresses, Folder, Threads, collect_reports,
     front::{Front, IpNet, Routes, Settings},
 };
 use tailbound_transport::{Role, daemon, enrol::NodeArgs, vital};
 use tailbound_wire::RouteTable;
-use tokio::{sync::watch, task::block_in_place, time::sleep};
+use tokio::{sync::watch, time::sleep};
 
 use crate::{sockets::Inherited, source::Source};
 
@@ -105,7 +105,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             stop.await;
             drop(sockets);
         };
-        front.serve(http, https, stop).await?;
+        front.serve(http, https, Threads::start()?, stop).await?;
         Ok(ExitCode::SUCCESS)
     })
 }
@@ -167,16 +167,13 @@ impl Writer {
         let (mut callees, mut is_failing) = (self.uplink.callees(), false);
         loop {
             let latest = callees.borrow_and_update().clone();
-            // The threads that carry requests must not wait for the disk.
-            let failure = block_in_place(|| self.addresses.describe(&self.folder, &latest).err());
+            let failure = self.addresses.describe(&self.folder, &latest).err();
             if let Some(error) = failure.as_ref().filter(|_| !is_failing) {
                 tracing::warn!("cannot store the endpoints for the next start: {error}");
             }
             is_failing = failure.is_some();
             tokio::select! {
-                Ok(()) = tables.changed() => {
-                    block_in_place(|| self.apply(&tables.borrow_and_update()));
-                }
+                Ok(()) = tables.changed() => self.apply(&tables.borrow_and_update()),
                 _ = callees.changed() => {}
                 () = sleep(RETRY), if is_failing => {}
             }

@@ -86,6 +86,24 @@ impl Shift {
         self.connections.spawn(connection);
     }
 
+    /// Moves a caller's connection to one of the `threads`, and has it served there.
+    pub fn hand_over<F: Future<Output = ()> + Send>(
+        &self,
+        threads: &Threads,
+        caller: TcpStream,
+        serve: impl FnOnce(TcpStream) -> F + Send + 'static,
+    ) {
+        let (caller, thread) = (caller.into_std(), threads.emptiest());
+        let held = thread.clone();
+        let call = async move {
+            if let Ok(caller) = caller.and_then(TcpStream::from_std) {
+                serve(caller).await;
+            }
+            drop(held);
+        };
+        self.connections.spawn_on(call, &thread);
+    }
+
     /// Ends it, and waits for its connections.
     pub async fn finish(&self) {
         self.end.cancel();
@@ -142,11 +160,9 @@ async fn accept(
     // Callers that no thread has got to yet count too, so that a burst waits at the socket.
     let [open, spares] = [places + 2 * spares, spares].map(|it| Arc::new(Semaphore::new(it)));
     while let Ok(place) = open.clone().acquire_owned().await {
-        let Ok(caller) = next_caller(&calls).await.0.into_std() else { continue };
-        let (call, thread) =
-            (take_call(caller, table.clone(), shift.clone(), spares.clone()), threads.emptiest());
-        let held = (place, thread.clone());
-        shift.connections.spawn_on(call.map(|()| drop(held)), &thread);
+        let (table, own, spares) = (table.clone(), shift.clone(), spares.clone());
+        let serve = move |caller| take_call(caller, table, own, spares).map(|()| drop(place));
+        shift.hand_over(&threads, next_caller(&calls).await.0, serve);
     }
 }
 
@@ -162,13 +178,7 @@ pub(crate) async fn next_caller(listener: &TcpListener) -> (TcpStream, SocketAdd
     }
 }
 
-async fn take_call(
-    caller: net::TcpStream,
-    table: Arc<Table>,
-    shift: Shift,
-    spares: Arc<Semaphore>,
-) {
-    let Ok(caller) = TcpStream::from_std(caller) else { return };
+async fn take_call(caller: TcpStream, table: Arc<Table>, shift: Shift, spares: Arc<Semaphore>) {
     let dialled = caller.set_nodelay(true).and_then(|()| caller.local_addr());
     let Ok(SocketAddr::V4(dialled)) = dialled else { return };
     let caller = Brittle::new(caller);

@@ -45,7 +45,7 @@ use self::{
     patience::{GREETING_LIMIT, Verdict, Visit},
 };
 use crate::{
-    Folder,
+    Folder, Threads,
     gate::Gate,
     inbound::{Caller, Terms},
     reports,
@@ -170,12 +170,13 @@ impl Front {
         self: Arc<Self>,
         http: TcpListener,
         https: TcpListener,
+        threads: Threads,
         stop: impl Future<Output = ()>,
     ) -> io::Result<()> {
         let work = async {
             tokio::select! {
-                () = self.accept(http, false) => {}
-                () = self.accept(https, true) => {}
+                () = self.accept(http, false, &threads) => {}
+                () = self.accept(https, true, &threads) => {}
                 () = stop => {}
             }
             let _cut_short = timeout(DRAIN_LIMIT, self.shift.finish()).await;
@@ -186,13 +187,15 @@ impl Front {
         }
     }
 
-    async fn accept(self: &Arc<Self>, listener: TcpListener, is_tls: bool) {
+    async fn accept(self: &Arc<Self>, listener: TcpListener, is_tls: bool, threads: &Threads) {
         loop {
             let (stream, from) = next_caller(&listener).await;
             let admitted = self.connections.try_admit(ClientKey::from(from.ip()).0);
             // A failure leaves the other listener, or the next client, the room that was made.
             if let Ok(Some(place)) = timeout(LOOK_INTERVAL, admitted).await {
-                self.shift.spawn(self.clone().greet(stream, from, place, is_tls));
+                let front = self.clone();
+                let greet = move |stream| front.greet(stream, from, place, is_tls);
+                self.shift.hand_over(threads, stream, greet);
             }
         }
     }

@@ -77,7 +77,12 @@ pub fn before(mut rig: Rig, max_connections: usize, trusted: &[&str]) -> Rig {
     front.set_routes(Routes::new(&table, |_| *job.ip()));
     let [http, https] = [(); 2].map(|()| front::listen(([127, 0, 0, 1], 0).into()).unwrap());
     rig.address = http.local_addr().unwrap();
-    tokio::spawn(front.serve(http, https, std::future::pending()));
+    tokio::spawn(front.serve(
+        http,
+        https,
+        tailbound_router::Threads::current(),
+        std::future::pending(),
+    ));
     rig
 }
 
