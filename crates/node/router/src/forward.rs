@@ -31,6 +31,9 @@ const MAX_SENDS: u32 = 3;
 /// How many attempts one request may have under way, most of which would be connecting.
 const MAX_OPEN: usize = 4;
 
+/// Timers are rounded up to a millisecond, and so is the wait for them.
+const TIMER_SLACK: Duration = Duration::from_micros(2500);
+
 /// How often a request that has no answer looks whether it is overdue.
 const OVERDUE_POLL: Duration = Duration::from_millis(250);
 
@@ -363,12 +366,19 @@ async fn race<E: Errand>(pending: &Pending<'_, E>) -> Result<(Chosen, E::Answer)
             let soon = (next == Some(Attempt::Hedge)).then(|| began.elapsed() / 3);
             wait = soon.map_or(ASK_AGAIN, |soon| soon.min(ASK_AGAIN));
         }
-        let next_at = next.map(|_| now + wait);
+        let mut next_at = next.map(|_| now + wait);
+        let mut is_excused = false;
         loop {
             let wake_at = next_at.map_or(look_at, |at| at.min(look_at));
             let ended = poll_fn(|context| attempts.poll_next(context, &permits));
             let Ok((chosen, outcome)) = timeout_at(wake_at, ended).await else {
                 if wake_at < look_at {
+                    // The proxy itself was held up, and has yet to read the answer or even to write the
+                    // request. Hedges and complaints would only put it further behind.
+                    if !std::mem::replace(&mut is_excused, true) && wake_at.elapsed() > TIMER_SLACK {
+                        next_at = Some(Instant::now() + wait);
+                        continue;
+                    }
                     break;
                 }
                 look_at = Instant::now() + OVERDUE_POLL;

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use http::{Request, Response};
 use http_body_util::Either;
 use hyper::{body::Incoming, client::conn::http1};
@@ -22,6 +23,7 @@ use tailbound_wire::Endpoint;
 use tokio::{
     net::TcpStream,
     sync::{Notify, Semaphore},
+    task::yield_now,
     time::{sleep, timeout},
 };
 
@@ -207,8 +209,10 @@ impl Upstream {
             Ok(())
         });
         tokio::select! {
-            confirmed = Box::pin(confirm) => confirmed,
+            biased;
             () = self.answered.notified() => Ok(()),
+            // If it is the proxy that has stalled, answers wait unread, and cost less than a question.
+            confirmed = Box::pin(yield_now().then(|()| confirm)) => confirmed,
         }
     }
 
