@@ -84,7 +84,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // SAFETY: a process runs one gateway.
     let mut sockets = unsafe { Inherited::take() }.context("cannot take systemd's sockets")?;
     daemon::raise_file_limit()?;
-    tokio::runtime::Runtime::new()?.block_on(async {
+    daemon::runtime("gateway")?.block_on(async {
         let mut stop = pin!(daemon::stop_signal()?);
         let mut listen = |name, address| {
             let listener = sockets.listen(name, address);
@@ -105,7 +105,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             stop.await;
             drop(sockets);
         };
-        front.serve(http, https, Threads::start()?, stop).await?;
+        front.serve(http, https, Threads::start(usize::MAX)?, stop).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -375,8 +375,9 @@ async fn race<E: Errand>(pending: &Pending<'_, E>) -> Result<(Chosen, E::Answer)
                 if wake_at < look_at {
                     // The proxy itself was held up, and has yet to read the answer or even to write the
                     // request. Hedges and complaints would only put it further behind.
-                    if !std::mem::replace(&mut is_excused, true) && wake_at.elapsed() > TIMER_SLACK {
-                        next_at = Some(Instant::now() + wait);
+                    let lost = wake_at.elapsed();
+                    if !std::mem::replace(&mut is_excused, true) && lost > TIMER_SLACK {
+                        next_at = Some(Instant::now() + wait.min(lost));
                         continue;
                     }
                     break;

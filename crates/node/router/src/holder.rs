@@ -26,6 +26,8 @@ use tokio::{
 
 use crate::{Folder, Sockets, Threads};
 
+/// A worker's threads, each of which carries some 30,000 requests a second.
+const MAX_THREADS: usize = 4;
 /// The hidden subcommand that calls [`work`].
 const WORKER_COMMAND: &str = "agent-router-worker";
 /// The least time from one worker's start to the next, if the first has crashed.
@@ -187,6 +189,6 @@ pub fn work(folder: Folder) -> anyhow::Result<()> {
     rustix::stdio::dup2_stdout(&nothing)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (sockets, retire) = (Sockets { calls, questions }, daemon::stop_signal()?);
-        Ok(crate::serve(sockets, folder, Threads::start()?, retire).await?)
+        Ok(crate::serve(sockets, folder, Threads::start(MAX_THREADS)?, retire).await?)
     })
 }

@@ -8,22 +8,19 @@ use std::{future::pending, io, sync::Arc, thread};
 use tailbound_transport::vital;
 use tokio::runtime::{Builder, Handle};
 
-/// Each carries some 30,000 requests a second.
-const MAX_THREADS: usize = 4;
-
 /// Where callers' connections are served. Each connection holds a reference to its runtime.
 pub struct Threads(Vec<Arc<Handle>>);
 
 impl Threads {
-    /// New ones, which last as long as the process.
-    pub fn start() -> io::Result<Self> {
+    /// One for each CPU, up to `most`. They last as long as the process.
+    pub fn start(most: usize) -> io::Result<Self> {
         let start = |_| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let handle = Arc::new(runtime.handle().clone());
             let run = move || runtime.block_on(pending::<()>());
             vital::thread("router", run).map(|_| handle)
         };
-        let count = thread::available_parallelism()?.get().min(MAX_THREADS);
+        let count = thread::available_parallelism()?.get().min(most);
         (0..count).map(start).collect::<io::Result<_>>().map(Self)
     }
 

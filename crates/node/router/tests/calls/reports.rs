@@ -194,6 +194,25 @@ async fn only_a_hedge_is_marked_as_one_for_its_replicas_host() {
     }
 }
 
+#[tokio::test]
+async fn a_stall_of_the_router_itself_brings_no_hedge() {
+    let mut rig = rig(Protocol::Http);
+    rig.callee.target = Some(Duration::from_secs(4));
+    for _ in 0..2 {
+        rig.replica(async |request| {
+            if request.headers().contains_key("tailbound-hedge") {
+                return Some(Response::new(text("hedge")));
+            }
+            // The router shares this thread, and stands still until well after a hedge is due.
+            std::thread::sleep(Duration::from_secs(4));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            Some(Response::new(text("first")))
+        })
+        .await;
+    }
+    assert_eq!(rig.caller(false).call("GET", "/", "").await.1, "first");
+}
+
 /// A replica sends a head with `field` at once, and one part after a `pause`, or none. The caller then leaves.
 async fn counts_after_head(
     field: (&'static str, &'static str),
