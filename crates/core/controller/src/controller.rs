@@ -6,7 +6,7 @@ use std::{
 };
 
 use tailbound_model::{JobId, MAX_MEASUREMENT_AGE, Mono, Resource, TaskId, WINDOW};
-use tailbound_wire::{BatchUse, Notice, NoticeKind, Prior, Resident, Throttle};
+use tailbound_wire::{BatchUse, Notice, NoticeKind, Prior, Resident, Shield, Throttle};
 
 use crate::{
     GRACE, Guaranteed, Halver, Limits, Pace, Policy, Reading, Tab,
@@ -277,6 +277,11 @@ impl Controller {
         self.freeze_ordered = is_wanted.then(|| self.freeze_ordered.unwrap_or(now));
     }
 
+    /// Starts, changes or ends the cap on the disk for a service on other hosts, which may share this one's disk.
+    pub fn order_shield(&mut self, shield: Option<Shield>) {
+        self.search.shield = shield;
+    }
+
     /// Takes in what was measured since the last tick, and decides.
     pub fn tick(&mut self, now: Mono, mut reading: Reading) -> Decision {
         let elapsed = now.since(std::mem::replace(&mut self.last_tick, now));
@@ -319,6 +324,7 @@ impl Controller {
             let text = || "the latest window was within its targets, so the floor is lifted".into();
             self.notices.post(now, (Topic::FloorLifted, None), NoticeKind::Restored, text);
         }
+        self.announce_shield(now);
         let pace = self.pace();
         let limits = self.jobs.iter_mut().map(|(&id, job)| (id, job.limits(floor_on, pace)));
         Decision { limits: limits.collect(), evictions, notices: self.notices.take(), measured }
@@ -326,7 +332,25 @@ impl Controller {
 
     /// The writeback that every service which waits for the disk can bear.
     fn pace(&self) -> Option<Pace> {
-        self.services.values().filter_map(Service::pace).reduce(Pace::gentler)
+        let afar = self.search.shield.map(|it| Pace::afar(it.target));
+        self.services.values().filter_map(Service::pace).chain(afar).reduce(Pace::gentler)
+    }
+
+    fn announce_shield(&mut self, now: Mono) {
+        let Some(Shield { victim, .. }) = self.search.shield else { return };
+        for (&id, _) in
+            self.jobs.iter().filter(|it| it.1.is_paced() && !it.1.is_light(Resource::Disk))
+        {
+            let text = || {
+                "its writes are paced on every host, for a service that may share their disk".into()
+            };
+            self.notices.post(
+                now,
+                (Topic::Shield, Some(id)),
+                NoticeKind::Throttled(Some(victim)),
+                text,
+            );
+        }
     }
 
     /// Judges the windows, and returns the end of a newly closed one that was watched throughout.

@@ -13,6 +13,7 @@ pub(crate) enum Topic {
     Frozen,
     Lock,
     Capped,
+    Shield,
     Restored,
     NotBatch,
     Harm,
@@ -23,7 +24,7 @@ impl Topic {
     /// The least time between two of its notices about one job. Every host of a fleet has hiccups.
     fn quiet(self) -> Duration {
         Duration::from_secs(match self {
-            Self::Frozen | Self::Capped => 300,
+            Self::Frozen | Self::Capped | Self::Shield => 300,
             Self::Harm => 60,
             // It follows only a notice that went out.
             Self::Restored | Self::FloorLifted => 0,

@@ -41,6 +41,11 @@ impl Pace {
         Self { flush: target.min(WINDOW) / FLUSHES_IN_TARGET, percent: 100 - (100.0 * left) as u32 }
     }
 
+    /// For a service on another host. The shield's cap spaces the flushes out.
+    pub(crate) fn afar(target: Duration) -> Self {
+        Self::beside(target, 0.0, 0.0)
+    }
+
     pub(crate) fn gentler(self, other: Self) -> Self {
         Self { flush: self.flush.min(other.flush), percent: self.percent.min(other.percent) }
     }

@@ -352,6 +352,9 @@ pub struct Beacon {
     pub servers: usize,
     /// The state of its latency history.
     pub progress: Progress,
+    /// What it would have all hosts pace their batch writers for.
+    #[serde(default)]
+    pub shield: Option<tailbound_wire::Shield>,
 }
 
 /// The part of a [`Beacon`] by which others tell its delay from a difference between clocks.

@@ -25,6 +25,7 @@ mod overruns;
 mod placement;
 mod prepared;
 mod reconcile;
+mod shielding;
 mod silence;
 mod tenure;
 mod trial;

@@ -5,12 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tailbound_ledger::Ledger;
 use tailbound_model::JobId;
 use tailbound_sketch::{Series, Tally};
+use tailbound_wire::Shield;
+
+use crate::{Survey, shielding::Shielding};
 
 /// A second is entered once it began this many seconds ago. By then nearly all hosts have reported it.
-const LAG_SECONDS: u64 = 3;
+pub(crate) const LAG_SECONDS: u64 = 3;
 /// A server that has fallen further behind than this skips seconds.
 const MAX_BACKLOG_SECONDS: u64 = 5;
 
@@ -21,6 +23,7 @@ pub struct Overruns {
     bad_for: BTreeMap<JobId, u32>,
     /// The first fleet second that has not been entered.
     next_second: u64,
+    shielding: Shielding,
 }
 
 impl Overruns {
@@ -36,12 +39,19 @@ impl Overruns {
     }
 
     /// Enters one second of each service's merged `requests`.
-    pub fn enter(&mut self, ledger: &Ledger, requests: impl Fn(JobId) -> Series) {
+    pub fn enter(&mut self, survey: &Survey, requests: impl Fn(JobId) -> Series) {
         let before = std::mem::take(&mut self.bad_for);
         let promised =
-            ledger.tended_from(JobId(0)).filter(|job| job.spec().template.promise.is_some());
-        let bad = promised.map(|job| job.id).filter(|&id| is_surely_bad(&requests(id)));
+            survey.ledger.tended_from(JobId(0)).filter(|job| job.spec().template.promise.is_some());
+        let promised = Vec::from_iter(promised.map(|job| job.id));
+        let bad = promised.iter().copied().filter(|&id| is_surely_bad(&requests(id)));
         self.bad_for.extend(bad.map(|id| (id, before.get(&id).map_or(1, |seconds| seconds + 1))));
+        self.shielding.enter(survey, &self.bad_for.keys().copied().collect(), promised.len());
+    }
+
+    /// What all hosts should pace their batch writers for. Only the leader's counts.
+    pub fn shield(&self) -> Option<Shield> {
+        self.shielding.shield()
     }
 
     /// The services whose latest two seconds were surely bad, for the [`Fleet`](crate::Fleet).

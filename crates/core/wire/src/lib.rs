@@ -30,7 +30,7 @@ pub use digest::{
 };
 pub use exec::{ExecInput, ExecProgress, ExecQuery, ExecStep, Terminal};
 pub use load_test::{SharedLimit, TestEnd, TestOrder, TestResult};
-pub use protection::{BudgetState, ErrorBudget, Ground, Restraint};
+pub use protection::{BudgetState, ErrorBudget, Ground, Restraint, Shield};
 pub use report::{
     Alive, CpuTime, Ending, Harm, Hello, NO_USERS, Notice, NoticeKind, Phase, Report,
     SECRETS_WITHOUT_ROOT, Strays, TaskStatus,

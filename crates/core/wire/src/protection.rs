@@ -1,5 +1,7 @@
 //! A host's judgement of its promises, and its reasons for holding best-effort work back.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, Resource};
 
@@ -112,4 +114,15 @@ pub enum Ground {
     SharedLock,
     /// It is not known to do harm, but best-effort work has nearly used up the victim's bad windows.
     Budget,
+}
+
+/// The leader's order that every host pace and cap its batch work's use of the disk, since hosts may share a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shield {
+    /// The service that this protects.
+    pub victim: JobId,
+    /// Its tightest target.
+    pub target: Duration,
+    /// The bytes a second that each host's heavy users share.
+    pub disk_rate: u64,
 }

@@ -299,6 +299,7 @@ impl Control {
                 Err(TryRecvError::Empty | TryRecvError::Closed) => break,
             }
         }
+        self.controller.order_shield(self.uplink.shield());
         let fleet = self.uplink.clock();
         self.reporter.windows.tick(now);
         let read = self.ended.extract_if(.., |_, at| self.sensors.timing.has_seen(*at));

@@ -318,6 +318,11 @@ impl Uplink {
         self.shared.state.lock().feed.time()
     }
 
+    /// See [`HostFeed::shield`].
+    pub fn shield(&self) -> Option<tailbound_wire::Shield> {
+        self.shared.state.lock().feed.shield(clock::now())
+    }
+
     /// See [`HostFeed::resume_time`].
     pub fn resume_clock(&self, earlier: FleetTime) {
         self.shared.state.lock().feed.resume_time(clock::now(), earlier);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tailbound_model::{JobId, Mono, Resource};
+use tailbound_wire::Shield;
 
 use super::{
     ALL_CPU, BOTTOM, Cause, Host, Loads, Policy, Victim,
@@ -22,6 +23,13 @@ pub(super) struct Cap {
     pub basis: Basis,
     pub confidence: f64,
     pub harmful: f64,
+}
+
+impl From<Shield> for Cap {
+    fn from(Shield { victim, disk_rate, .. }: Shield) -> Self {
+        let (rate, cause, basis) = (disk_rate as f64, (None, Resource::Disk), Basis::Curb);
+        Self { rate, least: rate, cause, victim, basis, confidence: 0.0, harmful: 0.0 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

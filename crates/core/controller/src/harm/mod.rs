@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use policy::Policy;
 use tailbound_model::{JobId, Mono, Resource, Resource::Cache, TaskId};
-use tailbound_wire::Prior;
+use tailbound_wire::{Prior, Shield};
 
 use self::{
     belief::{ALL_CPU, Belief, Cause, Loads, of},
@@ -68,6 +68,7 @@ impl Host<'_> {
 pub(crate) struct Search {
     /// Whether the kernel can hold a job to a network rate.
     pub shaped: bool,
+    pub shield: Option<Shield>,
     /// Whether any job has written through paced writeback.
     has_paced: bool,
     policy: Policy,
@@ -85,9 +86,9 @@ pub(crate) struct Search {
 
 impl Search {
     pub fn new(policy: Policy) -> Self {
-        let (cores, watches, victims, caps, reprieve, reports) = Default::default();
+        let (shield, cores, watches, victims, caps, reprieve, reports) = Default::default();
         let (shaped, has_paced, credit) = (true, false, policy.debt / 4.0);
-        Self { shaped, has_paced, credit, policy, cores, watches, victims, caps, reprieve, reports }
+        Self { shaped, shield, has_paced, credit, policy, cores, watches, victims, caps, reprieve, reports }
     }
 
     /// Leaves out the requests that end before `time`.
@@ -205,6 +206,7 @@ impl Search {
                 caps.extend(victim.curbs(policy, id, &watch.curb, host, self.cores.0));
             }
         }
+        caps.extend(self.shield.filter(|_| !is_reprieved).map(Cap::from));
         self.caps = caps::share_out(host, caps);
         for (&(_, it), cap) in self.caps.iter_mut().filter(|_| is_reprieved) {
             cap.rate = cap.rate.max(policy.start * BOTTOM.of(it));

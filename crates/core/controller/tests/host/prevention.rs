@@ -30,3 +30,19 @@ fn a_direct_writer_starts_slowly_although_a_paced_one_has_been_borne() {
     let speeds = world.run(0.2);
     assert!(speeds[&direct] < 0.1 && speeds[&paced] > 0.99, "{speeds:?}");
 }
+
+#[test]
+fn a_shield_paces_writers_on_a_host_whose_own_services_do_not_wait_for_the_disk() {
+    let mut world = World::new(1, 1000.0);
+    let writer = world.add(DISK, 0.0);
+    world.job(writer).is_buffered = true;
+    let target = std::time::Duration::from_millis(16);
+    for shield in
+        [Some(tailbound_wire::Shield { victim: tailbound_model::JobId(99), target, disk_rate: 4_000_000 }), None]
+    {
+        world.controller.order_shield(shield);
+        world.run(2.0);
+        let flush = world.limits[&writer].writeback.map(|it| it.flush);
+        assert_eq!(flush, shield.map(|_| target / 16));
+    }
+}

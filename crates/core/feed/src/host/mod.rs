@@ -42,6 +42,8 @@ const BUSY_SLOWDOWN: u32 = 5;
 const HOLDING_INTERVAL: Duration = Duration::from_millis(1200);
 /// Every replica repeats an order for a few seconds; this many are remembered, to act on each once.
 const FLOORS_REMEMBERED: usize = 512;
+/// A shield stands for this long after a leader last ordered it, which covers an election.
+const SHIELD_LEASE: Duration = Duration::from_secs(5);
 
 /// How many of the replicas that its router finds healthy a host lists each second.
 const SAMPLED_REPLICAS: usize = 16;
@@ -106,6 +108,8 @@ pub struct HostFeed {
     digest_due: bool,
     digests: u64,
     floors: BTreeSet<FloorOrder>,
+    /// The latest that a leader ordered, and when.
+    shield: Option<(tailbound_wire::Shield, Mono)>,
 }
 
 impl HostFeed {
@@ -137,6 +141,7 @@ impl HostFeed {
             digest_due: false,
             digests: 0,
             floors: BTreeSet::new(),
+            shield: None,
         }
     }
 
@@ -359,11 +364,19 @@ impl HostFeed {
         None
     }
 
+    /// What the leader has all hosts pace their batch writers for.
+    pub fn shield(&self, now: Mono) -> Option<tailbound_wire::Shield> {
+        self.shield.filter(|(_, at)| now.since(*at) < SHIELD_LEASE).map(|(shield, _)| shield)
+    }
+
     fn handle_pulse(&mut self, now: Mono, own: FleetTime, beacons: &[Beacon]) {
         self.relay.handle_pulse();
         self.clock.handle_beacons(now, own, beacons);
         self.replicas.handle_pulse(now, beacons);
         self.inherited.iter_mut().for_each(|earlier| earlier.replicas.handle_pulse(now, beacons));
+        if let Some(leader) = beacons.iter().find(|beacon| beacon.leading) {
+            self.shield = leader.shield.map(|shield| (shield, now));
+        }
         let leaders = || beacons.iter().filter(|beacon| beacon.leading).map(|one| one.replica);
         if !leaders().any(|leader| Some(leader) == self.leader)
             && let Some(leader) = leaders().next()

@@ -105,6 +105,7 @@ fn twenty_seconds_of_late_beacons_do_not_move_a_window() {
             leading: true,
             servers: 1,
             progress: Default::default(),
+            shield: None,
         };
         clock.handle_beacons(sent + delay, own, &[beacon]);
         assert_eq!(clock.time(), own, "pulse {pulse}");
@@ -159,6 +160,7 @@ fn beacons_that_waited_in_a_relay_through_an_outage_do_not_set_a_new_servers_clo
         leading: false,
         servers: 3,
         progress: Default::default(),
+        shield: None,
     };
     let now = Mono(23_000_000_000);
     let own = FleetTime::at(now, wall(now, 0));

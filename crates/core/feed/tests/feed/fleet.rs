@@ -353,6 +353,7 @@ impl Fleet {
             leading: replica.tracker.is_leading(),
             servers: 3,
             progress: replica.history.progress(),
+            shield: None,
         }]);
         let pulses = (0..RELAYS).map(|relay| (LinkId(relay as u64), pulse.clone()));
         for (link, down) in replica.tracker.poll().into_iter().chain(pulses) {

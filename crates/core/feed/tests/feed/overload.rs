@@ -70,6 +70,7 @@ fn a_relay_with_no_beacons_keeps_its_hosts_only_if_it_knows_the_servers_to_be_ov
             leading: true,
             servers: 1,
             progress: Default::default(),
+            shield: None,
         };
         let mut now = Mono(0);
         relay.handle_down(now, Down::Pulse(vec![beacon]));

@@ -57,6 +57,7 @@ impl Servers {
                     leading: false,
                     servers: 3,
                     progress: Default::default(),
+                    shield: None,
                 }];
                 clock.handle_beacons(now, FleetTime::at(now, own), &beacons);
                 self.relay.handle_down(now, Down::Pulse(beacons));
@@ -181,6 +182,7 @@ fn beacon(index: u64, sent: Mono, skew: i64) -> Beacon {
         leading: false,
         servers: 3,
         progress: Default::default(),
+        shield: None,
     }
 }
 

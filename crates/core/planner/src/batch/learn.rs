@@ -18,6 +18,8 @@ use super::{
 };
 use crate::Survey;
 
+/// A job that a shield caps is taken to get at least this share of what it wants.
+const SHIELDED: f32 = 0.05;
 /// The most jobs, and the most services, whose measurements wait to be logged.
 const MAX_WATCHED: usize = 4096;
 /// The most lessons of each kind in one patrol.
@@ -124,7 +126,11 @@ impl Learner {
             let Some(job) = survey.ledger.job(used.job) else { continue };
             self.watch(job, survey.now);
             let Some(Watch { seen, .. }) = self.jobs.get_mut(&job.id) else { continue };
-            if let Some(task) = PerTask::of(used).and_then(|it| it.uncapped(used.allowed)) {
+            // A writer that starts under a shield is never seen free, and must still be known for one.
+            let is_capped = used.restraint.is_some_and(|it| it.resource == Resource::Disk);
+            let least = if is_capped && survey.fleet.is_shielded { SHIELDED } else { 0.0 };
+            let allowed = if used.allowed > 0.0 { used.allowed.max(least) } else { 0.0 };
+            if let Some(task) = PerTask::of(used).and_then(|it| it.uncapped(allowed)) {
                 let weight = seconds * used.tasks * used.allowed.max(0.25);
                 seen.watched += weight;
                 seen.cores += weight * wanted(host, digest, job, used, &task);

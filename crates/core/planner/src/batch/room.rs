@@ -11,7 +11,7 @@ use tailbound_wire::{BatchUse, Throttle};
 
 use super::{
     forecast::{LEAST_OCCUPIED, expected, occupied},
-    harm::{proof, restraint, risk},
+    harm::{LIKELY, proof, restraint, risk},
 };
 use crate::{Survey, measured::HostView};
 
@@ -89,6 +89,10 @@ impl Need {
         Self::sized(job, task.size)
     }
 
+    fn writes(&self) -> bool {
+        self.forecast.presses[Resource::Disk] >= LIKELY
+    }
+
     fn sized(job: &Job, size: Resources) -> Self {
         let (forecast, declared) = (expected(job), cores(size.cpu));
         let running = forecast.seconds.map_or(1.0, |it| (1.0 - TURNAROUND / it).max(0.5));
@@ -128,6 +132,8 @@ pub(super) struct Room<'a> {
     /// task as readily as on an idle CPU, so even a lone task runs no faster.
     undisturbed: f32,
     saturated: bool,
+    /// Under a shield: the tasks that share its cap on the disk.
+    writers: Option<u32>,
     lag: f32,
 }
 
@@ -153,6 +159,7 @@ impl<'a> Room<'a> {
             capped: false,
             undisturbed: 1.0,
             saturated: Self::is_saturated(survey, host),
+            writers: survey.fleet.is_shielded.then_some(0),
             lag: survey.lag(host),
         };
         if let Some(view) = view {
@@ -185,6 +192,7 @@ impl<'a> Room<'a> {
                 survey.ledger.job(task.job).map(|job| (job.id, Need::of_task(job, task)))
             });
             let Some((_, need)) = &last else { continue };
+            let is_shielded = self.count_writer(need, 1);
             match covered(task).then(|| digest.batch.iter().find(|it| it.job == task.job)) {
                 Some(None) => any_unlisted = true,
                 Some(Some(used))
@@ -194,6 +202,8 @@ impl<'a> Room<'a> {
                     self.occupied[Resource::Disk] += occupied(own.disk, own.cores);
                     self.occupied[Resource::Network] += occupied(own.network, own.cores);
                 }
+                // A shield's cap rises only by steps, so the CPU that it frees can be used.
+                Some(Some(used)) if is_shielded && !self.floored => self.add(need, used.allowed),
                 // A culprit's cut may be lifted at any moment, so it frees no more than half.
                 Some(Some(used)) if restraint(used).is_some() => {
                     self.add(need, used.allowed.max(0.5))
@@ -214,7 +224,14 @@ impl<'a> Room<'a> {
         DEVICES.into_iter().for_each(|it| self.occupied[it] += share * need.forecast.occupies[it]);
     }
 
+    /// Counts a task that comes or goes if it shares a shield's cap, and says whether it does.
+    fn count_writer(&mut self, need: &Need, change: i32) -> bool {
+        let writers = self.writers.as_mut().filter(|_| need.writes());
+        writers.map(|count| *count = count.saturating_add_signed(change)).is_some()
+    }
+
     pub(super) fn charge(&mut self, need: &Need) {
+        self.count_writer(need, 1);
         self.add(need, 1.0);
         self.declared += need.declared;
         self.memory -= need.memory;
@@ -225,6 +242,7 @@ impl<'a> Room<'a> {
     pub(super) fn release(&mut self, need: &Need) {
         // One that is measured to use little does not count at a part of its declared `cpu`.
         self.add(&Need { cores: need.forecast.cores.min(self.wanted), ..*need }, -1.0);
+        self.count_writer(need, -1);
         self.declared -= need.declared;
         self.memory += need.memory;
         self.places += 1;
@@ -271,9 +289,9 @@ impl<'a> Room<'a> {
         }
     }
 
-    /// Whether it has what tasks cannot share: memory and open files.
+    /// Whether it has what tasks cannot share: memory, open files and the disk that a shield leaves.
     pub(super) fn holds(&self, need: &Need) -> bool {
-        need.memory <= self.memory && self.places > 0
+        need.memory <= self.memory && self.places > 0 && !(need.writes() && self.writers > Some(0))
     }
 
     /// Whether the devices that a task waits for can serve another.

@@ -36,6 +36,8 @@ pub struct Fleet {
     pub(crate) reports: CallReports,
     /// The services that [`Overruns`](crate::Overruns) finds over their targets.
     pub in_breach: Arc<std::collections::BTreeSet<JobId>>,
+    /// Whether it has a [shield](crate::Overruns::shield) standing.
+    pub is_shielded: bool,
     /// How the server judges a route's certificate, since the planner has no TLS library.
     pub certificate_check: Option<CertificateCheck>,
 }

@@ -36,6 +36,7 @@ mod resizes;
 mod rollbacks;
 mod routes;
 mod shares;
+mod shields;
 mod silence;
 mod sizing;
 mod standby;

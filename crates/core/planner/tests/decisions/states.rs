@@ -219,7 +219,7 @@ fn a_backlog_that_is_still_draining_is_not_holding() {
         let mut second = tailbound_sketch::Recorder::new(&targets);
         second.record_many(targets[0].latency / 2, false, 300);
         second.record_many(targets[0].latency * 100, false, late);
-        overruns.enter(&world.ledger, |_| tailbound_sketch::Series::of_spans(second.summary()));
+        overruns.enter(&world.survey(), |_| tailbound_sketch::Series::of_spans(second.summary()));
         world.fleet.in_breach = overruns.in_breach().into();
         world.survey().assess(world.job("web")).state == Some(PromiseState::Holding)
     });

@@ -510,7 +510,7 @@ impl World {
         }
         let requests =
             |job| merged.get(&job).map(|it| Series::of_spans(it.summary())).unwrap_or_default();
-        self.overruns.enter(&self.ledger, requests);
+        self.overruns.enter(&survey, requests);
         self.fleet.in_breach = self.overruns.in_breach().into();
     }
 

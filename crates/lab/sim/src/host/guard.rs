@@ -113,6 +113,7 @@ impl Guard {
         let now = machine.clock.mono(io.now);
         self.reporter.tick(now);
         let reading = self.read(io, machine, feed);
+        self.controller.order_shield(feed.shield(now));
         let decision = self.controller.tick(now, reading);
         for (id, process) in machine.living().filter(|(_, process)| process.class().is_committed())
         {

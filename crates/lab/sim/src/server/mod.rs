@@ -13,7 +13,7 @@ use tailbound_feed::{
 };
 use tailbound_ledger::{Ledger, Standing};
 use tailbound_model::{HostName, Incarnation, Mono};
-use tailbound_planner::{Fleet, Overruns, Silences};
+use tailbound_planner::{Fleet, Overruns, Silences, Survey};
 
 use self::{
     lanes::Lanes,
@@ -187,6 +187,7 @@ impl Server {
             leading: self.view.tracker.is_leading(),
             servers: self.size,
             progress: self.history.progress(),
+            shield: self.overruns.shield(),
         }];
         self.time.handle_beacons(now, self.view.clock.own_time(io.now), &beacons);
         for relay in 0..RELAYS {
@@ -215,8 +216,9 @@ impl Server {
         let Some(second) = self.overruns.next_due(self.time.time().second(now)) else { return };
         let View { ledger, fleet, .. } = &mut self.view;
         let excerpt = self.history.excerpt(second..second + 1);
-        self.overruns.enter(ledger, |job| excerpt.of(job).series);
+        self.overruns.enter(&Survey { ledger, fleet, now }, |job| excerpt.of(job).series);
         fleet.in_breach = self.overruns.in_breach().into();
+        fleet.is_shielded = self.overruns.shield().is_some();
     }
 
     pub fn copy_history(&self) -> Option<Snapshot> {

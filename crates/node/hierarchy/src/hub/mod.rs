@@ -94,6 +94,7 @@ struct Urgent {
     members: Vec<Member>,
     /// A copy of the history's, so that beacons need not wait for its lock.
     progress: Progress,
+    shield: Option<tailbound_wire::Shield>,
 }
 
 #[derive(Debug)]
@@ -170,6 +171,7 @@ impl Hub {
                 relays: HashMap::new(),
                 members: Vec::new(),
                 progress: Progress::default(),
+                shield: None,
             }),
             resumed,
             breaches: Mutex::default(),
@@ -215,6 +217,11 @@ impl Hub {
     pub fn set_leading(&self, leading: bool) {
         self.shared.at_tracker(|tracker| tracker.set_leading(clock::now(), leading));
         self.shared.arrive_if_alone();
+    }
+
+    /// Sets what all hosts should pace their batch writers for. Only a leader's counts.
+    pub fn set_shield(&self, shield: Option<tailbound_wire::Shield>) {
+        self.shared.urgent.lock().shield = shield;
     }
 
     /// Tells relays which servers to attach to, and this replica where its peers are.

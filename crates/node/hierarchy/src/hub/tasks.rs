@@ -210,6 +210,7 @@ impl Shared {
             leading: urgent.tracker.is_leading(),
             servers: urgent.members.len(),
             progress: urgent.progress,
+            shield: urgent.shield,
         };
         self.clock.lock().handle_beacons(now, own, std::slice::from_ref(&beacon));
         beacon

@@ -40,6 +40,7 @@ pub struct Measurements {
     /// The planner's view, behind a lock that is held only to clone or replace it.
     fleet: Mutex<Fleet>,
     in_breach: Mutex<Arc<BTreeSet<JobId>>>,
+    is_shielded: Mutex<bool>,
     withdrawn: withdrawals::Withdrawn,
     /// What a host last showed of an epoch after this server's.
     pub later_epoch: Mutex<Option<LaterEpoch>>,
@@ -49,6 +50,7 @@ impl Measurements {
     pub fn fleet(&self) -> Fleet {
         let mut fleet = self.fleet.lock().clone();
         fleet.in_breach = self.in_breach.lock().clone();
+        fleet.is_shielded = *self.is_shielded.lock();
         fleet
     }
 

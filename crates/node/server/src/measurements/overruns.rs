@@ -28,6 +28,8 @@ fn enter(replica: &Replica, overruns: &mut Overruns, second: u64) {
     let Replica { hub, measurements, .. } = replica;
     let excerpt = hub.excerpt(second, second + 1);
     let requests = |job| excerpt.of(job).series;
-    overruns.enter(&replica.applied(), requests);
+    measurements.survey(&replica.applied(), |survey| overruns.enter(&survey, requests));
+    hub.set_shield(overruns.shield());
+    *measurements.is_shielded.lock() = overruns.shield().is_some();
     *measurements.in_breach.lock() = Arc::new(overruns.in_breach());
 }
