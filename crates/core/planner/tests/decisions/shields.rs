@@ -11,6 +11,8 @@ use crate::world::{HEALTHY, IDLE, Program, World};
 const SYNCING: Program = Program { syncs: true, ..HEALTHY };
 const WRITER: Program = Program { cores: 0.3, disk: 100_000_000, ..IDLE };
 const HOUR: usize = 3600;
+/// What the writer takes of the disk with no cap, in MB/s.
+const FREE: u64 = WRITER.disk / 1_000_000;
 
 /// `web` on h1, and `work` on h2.
 fn apart(web: Program, work: Program) -> World {
@@ -22,57 +24,83 @@ fn apart(web: Program, work: Program) -> World {
     world
 }
 
-/// The bad seconds and the shielded seconds of an hour. `is_bad` gets a second, and whether it is shielded.
-fn hour(world: &World, mut is_bad: impl FnMut(usize, bool) -> bool) -> (usize, usize) {
+/// The bad seconds of an hour, and the writer's MB/s in each second. `is_bad` gets a second and that rate,
+/// and its answer holds for every service.
+fn hour(world: &World, mut is_bad: impl FnMut(usize, u64) -> bool) -> (usize, Vec<u64>) {
     let targets = &world.job("web").spec().template.promise.as_ref().unwrap().targets;
     // Servers enter a second three seconds late, and hosts take another to act.
     let (mut overruns, mut unentered) = (Overruns::default(), VecDeque::from([false; 4]));
-    let (mut bad, mut shielded) = (0, 0);
+    let (mut bad, mut rates) = (0, Vec::new());
     for second in 0..HOUR {
-        let has_shield = overruns.shield().is_some();
-        unentered.push_back(is_bad(second, has_shield));
+        let rate = overruns.shield().map_or(FREE, |it| FREE.min(it.disk_rate / 1_000_000));
+        unentered.push_back(is_bad(second, rate));
         bad += usize::from(unentered[4]);
-        shielded += usize::from(has_shield);
+        rates.push(rate);
         let mut requests = Recorder::new(targets);
         requests.record_many(targets[0].latency / 2, false, 300);
         let late = if unentered.pop_front().unwrap() { 50 } else { 0 };
         requests.record_many(targets[0].latency * 9, false, late);
         overruns.enter(&world.survey(), |_| Series::of_spans(requests.summary()));
     }
-    (bad, shielded)
+    (bad, rates)
+}
+
+fn kept(rates: &[u64]) -> f64 {
+    rates.iter().sum::<u64>() as f64 / (FREE * rates.len() as u64) as f64
 }
 
 #[test]
-fn a_service_that_distant_writers_harm_is_bad_in_under_a_hundredth_of_its_seconds() {
+fn distant_writers_break_under_a_hundredth_of_the_seconds_and_keep_a_part_of_what_is_borne() {
     let world = apart(SYNCING, WRITER);
-    for seed in 0..10 {
+    for (seed, borne) in (0..).zip([5, 10, 20, 40, 80].repeat(4)) {
         let mut random = SmallRng::seed_from_u64(seed);
-        let (bad, _) = hour(&world, |_, is_shielded| !is_shielded && random.random_bool(0.9));
+        let (bad, rates) = hour(&world, |_, rate| rate > borne && random.random_bool(0.9));
         assert!(bad < HOUR / 100, "seed {seed}: {bad}");
+        assert!(kept(&rates) * FREE as f64 > borne as f64 / 3.0, "seed {seed}: {}", kept(&rates));
     }
 }
 
 #[test]
 fn a_shield_ends_once_the_harm_has() {
-    let (_, shielded) = hour(&apart(SYNCING, WRITER), |second, shielded| second < 100 && !shielded);
-    assert_eq!(shielded, 15 + 300);
+    let (_, rates) = hour(&apart(SYNCING, WRITER), |second, rate| second < 100 && rate > 20);
+    assert!(kept(&rates[10..100]) < 0.2);
+    assert_eq!(kept(&rates[200..]), 1.0);
 }
 
 #[test]
-fn a_services_own_trouble_seldom_costs_writers_anything() {
+fn harm_that_follows_a_false_alarm_is_found() {
+    let is_bad = |second, rate| second < 6 || (second > 120 && rate > 20);
+    let (bad, _) = hour(&apart(SYNCING, WRITER), is_bad);
+    assert!(bad < HOUR / 80, "{bad}");
+}
+
+#[test]
+fn a_services_own_trouble_costs_writers_little() {
     let world = apart(SYNCING, WRITER);
-    for (seed, share) in (0..).zip([0.01, 0.05, 0.2, 0.5, 1.0]) {
+    for (seed, share) in (0..).zip([0.01, 0.05, 0.2, 0.5, 1.0].repeat(4)) {
         let mut random = SmallRng::seed_from_u64(seed);
-        let (_, shielded) = hour(&world, |_, _| random.random_bool(share));
-        assert!(shielded < HOUR / 6, "{share}: {shielded}");
+        let (_, rates) = hour(&world, |_, _| random.random_bool(share));
+        assert!(kept(&rates) > 0.9, "{share}: {}", kept(&rates));
     }
-    let (_, shielded) = hour(&world, |second, _| second % 60 < 5);
-    assert!(shielded < HOUR / 10, "{shielded}");
+    for (every, lasting) in [(60, 2), (60, 5), (30, 5), (200, 5), (200, 10), (100, 30)] {
+        let (_, rates) = hour(&world, |second, _| second % every < lasting);
+        assert!(kept(&rates) > 0.8, "{lasting} s in {every}: {}", kept(&rates));
+    }
 }
 
 #[test]
 fn it_takes_a_service_that_waits_for_the_disk_and_a_writer() {
     for world in [apart(HEALTHY, WRITER), apart(SYNCING, Program { disk: 0, ..WRITER })] {
-        assert_eq!(hour(&world, |_, is_shielded| !is_shielded), (HOUR, 0));
+        assert_eq!(kept(&hour(&world, |_, rate| rate == FREE).1), 1.0);
     }
+}
+
+#[test]
+fn trouble_that_services_with_no_use_for_the_disk_share_is_not_put_down_to_it() {
+    let mut world = apart(SYNCING, WRITER);
+    world.programs.insert("api", HEALTHY);
+    world.accept("api api; promise = 'p99 under 25 ms at 300 rps'");
+    world.accept("cart api; promise = 'p99 under 25 ms at 300 rps'");
+    world.run(20);
+    assert_eq!(kept(&hour(&world, |_, rate| rate == FREE).1), 1.0);
 }
