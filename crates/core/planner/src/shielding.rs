@@ -25,11 +25,13 @@ const STEP: u32 = DELAY + TROUBLE.0 + 1;
 /// A second in which nobody writes shows nothing, and counts for one part in this many.
 const PARTS: u32 = 16;
 /// The seconds for which a cap stays: at first, and each time that the trouble has come back.
-const TERMS: [u32; 4] = [DELAY + 2 * TROUBLE.0, 120, 480, 1200];
+const TERMS: [u32; 4] = [DELAY + 2 * TROUBLE.0, 120, 480, 1920];
 /// So many bad seconds among so many of the latest are trouble.
 const TROUBLE: (u32, u32) = (2, 5);
 /// The trickle helps if it makes bad seconds this many times rarer, over at least so many seconds.
 const GAIN: (u32, u32) = (3, 15);
+/// Trouble under the trickle lifts it after a [`STEP`], or so many times later for each such lift that failed.
+const PATIENCE: u32 = 8;
 /// After a case, only unbroken trouble opens another for this many times its length, or times so many seconds.
 const REST: (u32, u32) = (9, 60);
 
@@ -52,6 +54,8 @@ struct Case {
     refuge: u8,
     /// Its place in [`TERMS`].
     term: usize,
+    /// How often the trouble has come back as soon as the cap was lifted.
+    returns: u32,
     /// The seconds since it was opened, and since the cap last fell.
     age: u32,
     held: u32,
@@ -126,9 +130,9 @@ impl Case {
         let targets = &service.spec().template.promise.as_ref()?.targets;
         let target = targets.iter().map(|it| it.latency).min()?;
         let shield = Shield { victim: service.id, target, disk_rate: TRICKLE };
-        let (level, refuge, term, age, held, late, bare, trickling) = Default::default();
+        let (level, refuge, term, returns, age, held, late, bare, trickling) = Default::default();
         let left = TERMS[0] * PARTS;
-        Some(Self { shield, level, refuge, term, age, held, left, late, bare, trickling })
+        Some(Self { shield, level, refuge, term, returns, age, held, left, late, bare, trickling })
     }
 
     fn enter(&mut self, is_bad: bool, is_written: bool) {
@@ -141,8 +145,12 @@ impl Case {
         if self.level == 0 {
             self.trickling.add(is_bad);
             // The trickle may not be what ended the trouble. If it was, that returns as soon as it is lifted.
-            self.refuge = if is_trouble(self.late) { LIFTED } else { self.refuge };
+            if is_trouble(self.late) {
+                let patience = (STEP * PARTS).saturating_mul(PATIENCE.saturating_pow(self.returns));
+                (self.refuge, self.left) = (LIFTED, self.left.min(patience));
+            }
         } else if is_trouble(self.late) {
+            self.returns += u32::from(self.level == LIFTED);
             self.term = (self.term + 1).min(TERMS.len() - 1);
             (self.level, self.refuge) = (self.refuge, self.refuge.saturating_sub(FALL));
             (self.held, self.late, self.left) = (0, 0, TERMS[self.term] * PARTS);

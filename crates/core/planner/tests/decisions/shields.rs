@@ -70,8 +70,8 @@ fn a_shield_ends_once_the_harm_has() {
 #[test]
 fn harm_that_follows_a_false_alarm_is_found() {
     let is_bad = |second, rate| second < 6 || (second > 120 && rate > 20);
-    let (bad, _) = hour(&apart(SYNCING, WRITER), is_bad);
-    assert!(bad < HOUR / 80, "{bad}");
+    let (_, rates) = hour(&apart(SYNCING, WRITER), is_bad);
+    assert_eq!((kept(&rates[70..120]), rates[135]), (1.0, 4));
 }
 
 #[test]
