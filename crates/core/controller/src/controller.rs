@@ -338,12 +338,10 @@ impl Controller {
 
     fn announce_shield(&mut self, now: Mono) {
         let Some(Shield { victim, .. }) = self.search.shield else { return };
-        for (&id, _) in
-            self.jobs.iter().filter(|it| it.1.is_paced() && !it.1.is_light(Resource::Disk))
-        {
-            let text = || {
-                "its writes are paced on every host, for a service that may share their disk".into()
-            };
+        let is_held = |job: &Job| job.restraint.is_some_and(|it| it.victim == victim);
+        let capped = self.jobs.iter().filter(|(_, job)| job.tightest() == Some(Resource::Disk));
+        for (&id, _) in capped.filter(|(_, job)| is_held(job)) {
+            let text = || "writers are capped on every host, since hosts may share a disk".into();
             self.notices.post(
                 now,
                 (Topic::Shield, Some(id)),

@@ -26,13 +26,15 @@ const STEP: u32 = DELAY + TROUBLE.0 + 1;
 const PARTS: u32 = 16;
 /// The seconds for which a cap stays: at first, and each time that the trouble has come back.
 const TERMS: [u32; 4] = [DELAY + 2 * TROUBLE.0, 120, 480, 1920];
-/// So many bad seconds among so many of the latest are trouble.
-const TROUBLE: (u32, u32) = (2, 5);
+/// So many bad seconds among so many of the latest are trouble. A writer may sync only every few seconds.
+const TROUBLE: (u32, u32) = (2, 10);
+/// So many among those are severe.
+const SEVERE: u32 = 6;
 /// The trickle helps if it makes bad seconds this many times rarer, over at least so many seconds.
 const GAIN: (u32, u32) = (3, 15);
 /// Trouble under the trickle lifts it after a [`STEP`], or so many times later for each such lift that failed.
 const PATIENCE: u32 = 8;
-/// After a case, only unbroken trouble opens another for this many times its length, or times so many seconds.
+/// After a case, only severe trouble opens another for this many times its length, or times so many seconds.
 const REST: (u32, u32) = (9, 60);
 
 /// A cell has one shield, which covers every service, so it follows one case at a time.
@@ -40,7 +42,7 @@ const REST: (u32, u32) = (9, 60);
 pub(crate) struct Shielding {
     case: Option<Case>,
     /// For each service that was lately late, a bit for each bad second.
-    late: BTreeMap<JobId, u8>,
+    late: BTreeMap<JobId, u16>,
     rest: u32,
     /// The services that stayed late under the trickle, until the rest is over.
     unhelped: BTreeSet<JobId>,
@@ -62,7 +64,7 @@ struct Case {
     /// The [`PARTS`] of seconds until the cap rises.
     left: u32,
     /// A bit for each bad second since the last fall took effect.
-    late: u8,
+    late: u16,
     /// The seconds before each fall took effect. Those that prompted it were picked for being bad.
     bare: Count,
     /// The seconds under the trickle.
@@ -81,8 +83,9 @@ impl Count {
     }
 }
 
-fn is_trouble(late: u8) -> bool {
-    late & 1 == 1 && (late & !(u8::MAX << TROUBLE.1)).count_ones() >= TROUBLE.0
+/// Whether the latest second was bad, and at `least` so many of those that count.
+fn has(late: u16, least: u32) -> bool {
+    late & 1 == 1 && (late & !(u16::MAX << TROUBLE.1)).count_ones() >= least
 }
 
 impl Shielding {
@@ -101,8 +104,8 @@ impl Shielding {
 
         let Some(case) = &mut self.case else {
             let is_due = |job: &&&Job| match self.late.get(&job.id) {
-                Some(&late) if self.rest == 0 => is_trouble(late),
-                Some(&late) => late == u8::MAX && !self.unhelped.contains(&job.id),
+                Some(&late) if self.rest == 0 => has(late, TROUBLE.0),
+                Some(&late) => has(late, SEVERE) && !self.unhelped.contains(&job.id),
                 None => false,
             };
             self.case = waiting.iter().filter(is_due).find_map(|job| Case::open(survey, job));
@@ -126,7 +129,8 @@ impl Shielding {
 impl Case {
     /// A case, if batch work writes on some host that does not pace it for this service already.
     fn open(survey: &Survey, service: &Job) -> Option<Self> {
-        digests(survey).find(|it| writes(it) && it.residents.iter().all(|it| it.job != service.id))?;
+        digests(survey)
+            .find(|it| writes(it) && it.residents.iter().all(|it| it.job != service.id))?;
         let targets = &service.spec().template.promise.as_ref()?.targets;
         let target = targets.iter().map(|it| it.latency).min()?;
         let shield = Shield { victim: service.id, target, disk_rate: TRICKLE };
@@ -141,19 +145,21 @@ impl Case {
         if self.held <= DELAY {
             return self.bare.add(is_bad);
         }
-        self.late = self.late << 1 | u8::from(is_bad);
+        self.late = self.late << 1 | u16::from(is_bad);
         if self.level == 0 {
             self.trickling.add(is_bad);
             // The trickle may not be what ended the trouble. If it was, that returns as soon as it is lifted.
-            if is_trouble(self.late) {
+            if has(self.late, TROUBLE.0) {
                 let patience = (STEP * PARTS).saturating_mul(PATIENCE.saturating_pow(self.returns));
                 (self.refuge, self.left) = (LIFTED, self.left.min(patience));
             }
-        } else if is_trouble(self.late) {
+        } else if has(self.late, TROUBLE.0) {
             self.returns += u32::from(self.level == LIFTED);
             self.term = (self.term + 1).min(TERMS.len() - 1);
             (self.level, self.refuge) = (self.refuge, self.refuge.saturating_sub(FALL));
             (self.held, self.late, self.left) = (0, 0, TERMS[self.term] * PARTS);
+        } else if is_bad {
+            self.left = self.left.max(TROUBLE.1 * PARTS);
         }
         if self.left == 0 {
             let next = self.level + 1;

@@ -88,7 +88,19 @@ impl Search {
     pub fn new(policy: Policy) -> Self {
         let (shield, cores, watches, victims, caps, reprieve, reports) = Default::default();
         let (shaped, has_paced, credit) = (true, false, policy.debt / 4.0);
-        Self { shaped, shield, has_paced, credit, policy, cores, watches, victims, caps, reprieve, reports }
+        Self {
+            shaped,
+            shield,
+            has_paced,
+            credit,
+            policy,
+            cores,
+            watches,
+            victims,
+            caps,
+            reprieve,
+            reports,
+        }
     }
 
     /// Leaves out the requests that end before `time`.

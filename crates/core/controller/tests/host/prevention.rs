@@ -32,17 +32,23 @@ fn a_direct_writer_starts_slowly_although_a_paced_one_has_been_borne() {
 }
 
 #[test]
-fn a_shield_paces_writers_on_a_host_whose_own_services_do_not_wait_for_the_disk() {
+fn a_shield_caps_and_paces_writers_on_a_host_whose_own_services_do_not_wait_for_the_disk() {
     let mut world = World::new(1, 1000.0);
-    let writer = world.add(DISK, 0.0);
+    let [writer, other] = [DISK, crate::world::CPU].map(|appetite| world.add(appetite, 0.0));
     world.job(writer).is_buffered = true;
-    let target = std::time::Duration::from_millis(16);
-    for shield in
-        [Some(tailbound_wire::Shield { victim: tailbound_model::JobId(99), target, disk_rate: 4_000_000 }), None]
-    {
-        world.controller.order_shield(shield);
+    world.run(5.0);
+    let (victim, target) = (tailbound_model::JobId(99), std::time::Duration::from_millis(16));
+    for disk_rate in [4_000_000, 64_000_000] {
+        world.controller.order_shield(Some(tailbound_wire::Shield { victim, target, disk_rate }));
         world.run(2.0);
-        let flush = world.limits[&writer].writeback.map(|it| it.flush);
-        assert_eq!(flush, shield.map(|_| target / 16));
+        let speeds = world.run(5.0);
+        let kept = speeds[&writer] * DISK.disk / disk_rate as f64;
+        assert!((0.9..1.1).contains(&kept) && speeds[&other] > 0.99, "{speeds:?}");
+        assert_eq!(world.limits[&writer].writeback.map(|it| it.flush), Some(target / 16));
     }
+    let told = Vec::from_iter(world.notices.iter().map(|it| (it.job, it.kind.clone())));
+    assert_eq!(told, [(Some(writer), tailbound_wire::NoticeKind::Throttled(Some(victim)))]);
+    world.controller.order_shield(None);
+    world.run(1.0);
+    assert!(world.run(1.0)[&writer] > 0.99 && world.limits[&writer].writeback.is_none());
 }

@@ -61,6 +61,15 @@ fn distant_writers_break_under_a_hundredth_of_the_seconds_and_keep_a_part_of_wha
 }
 
 #[test]
+fn so_do_writers_whose_harm_comes_every_few_seconds() {
+    let world = apart(SYNCING, WRITER);
+    for every in 2..=4 {
+        let (bad, _) = hour(&world, |second, rate| rate > 20 && second % every == 0);
+        assert!(bad < HOUR / 100, "every {every} s: {bad}");
+    }
+}
+
+#[test]
 fn a_shield_ends_once_the_harm_has() {
     let (_, rates) = hour(&apart(SYNCING, WRITER), |second, rate| second < 100 && rate > 20);
     assert!(kept(&rates[10..100]) < 0.2);
@@ -86,6 +95,26 @@ fn a_services_own_trouble_costs_writers_little() {
         let (_, rates) = hour(&world, |second, _| second % every < lasting);
         assert!(kept(&rates) > 0.8, "{lasting} s in {every}: {}", kept(&rates));
     }
+}
+
+#[test]
+fn a_host_takes_one_writer_under_a_shield_and_fills_up_with_other_work() {
+    let running = |is_shielded| {
+        let mut world = World::new(2, 4.0);
+        let light = Program { cores: 1.0, ..IDLE };
+        world.programs.extend([("write", Program { disk: 30_000_000, ..light }), ("add", light)]);
+        world.accept("first write; tasks = 1");
+        world.run(20);
+        world.fleet.is_shielded = is_shielded;
+        world.accept("more write; tasks = 3");
+        world.run(10);
+        world.accept("sums add; tasks = 20");
+        world.run(10);
+        ["more", "sums"].map(|job| world.job(job).live.len())
+    };
+    let [bare, shielded] = [false, true].map(running);
+    assert_eq!((bare[0], shielded[0]), (3, 1));
+    assert!(shielded[1] > bare[1], "{bare:?} {shielded:?}");
 }
 
 #[test]
