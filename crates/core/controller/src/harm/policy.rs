@@ -41,6 +41,8 @@ policy! {
     strain = 0.65,
     /// An alarm at this many times the target is severe, which the service's own may seldom be.
     severe = 5.0,
+    /// For this long after an alarm, the cause of strain is sought too.
+    unease = 18.0,
     /// How long a freeze may take to help, before batch work is taken not to be the cause.
     patience = 1.1,
     /// By how long harm through the disk may trail its use.

@@ -23,6 +23,8 @@ pub(super) struct Victim {
     pub steps: Loads,
     /// Until when its trouble is its own, since that went on with every job frozen.
     pub excused: Mono,
+    /// Until when strain is worth an experiment, since it has had an alarm.
+    alarmed: Mono,
     /// When it last had a sample, and how many.
     pub observed: Mono,
     pub samples: u64,
@@ -95,6 +97,12 @@ impl Victim {
         }
         let is_open = now >= self.excused;
         self.trouble.take_if(|it| !is_open || now.since(it.at).as_secs_f64() > policy.spell);
+        if alarm {
+            self.alarmed = now + Duration::from_secs_f64(policy.unease);
+        }
+        // Strain by itself makes no request late. A disk or link that it waits for may do so at the next step.
+        let is_open = is_open
+            && (now < self.alarmed || !self.exposed.is_empty() || !self.findings.is_empty());
         if trouble && is_open {
             self.trouble.get_or_insert_default().note(now, seen);
         }
