@@ -289,22 +289,29 @@ impl<'a> Room<'a> {
         }
     }
 
-    /// Whether it has what tasks cannot share: memory, open files and the disk that a shield leaves.
+    /// Whether it has what tasks cannot share: memory and open files.
     pub(super) fn holds(&self, need: &Need) -> bool {
-        need.memory <= self.memory && self.places > 0 && !(need.writes() && self.writers > Some(0))
+        need.memory <= self.memory && self.places > 0
+    }
+
+    /// Whether a task would only crawl beside another, under a shield's cap.
+    fn has_its_writer(&self, need: &Need) -> bool {
+        need.writes() && self.writers > Some(0)
     }
 
     /// Whether the devices that a task waits for can serve another.
     pub(super) fn has_devices(&self, need: &Need) -> bool {
-        DEVICES.into_iter().all(|it| {
-            let own = need.forecast.occupies[it];
-            own < LEAST_OCCUPIED || self.occupied[it] + own <= DEVICE_DEPTH
-        })
+        !self.has_its_writer(need)
+            && DEVICES.into_iter().all(|it| {
+                let own = need.forecast.occupies[it];
+                own < LEAST_OCCUPIED || self.occupied[it] + own <= DEVICE_DEPTH
+            })
     }
 
     /// Whether one more task may share busy CPU, while all declare at most `times` its cores.
     pub(super) fn shares(&self, need: &Need, times: f32) -> bool {
         self.holds(need)
+            && !self.has_its_writer(need)
             && self.committed <= HOT * self.capacity
             && self.declared + need.declared.min(self.capacity) <= times * self.capacity + ROUNDING
     }
