@@ -55,6 +55,7 @@ impl Servers {
                     leading: false,
                     servers: 3,
                     progress: Default::default(),
+                    shield: None,
                 }];
                 clock.handle_beacons(now, FleetTime::at(now, own), &beacons);
                 self.relay.handle_down(now, Down::Pulse(beacons));
@@ -163,6 +164,7 @@ fn beacon(index: u64, sent: Mono, skew: i64) -> Beacon {
         leading: false,
         servers: 3,
         progress: Default::default(),
+        shield: None,
     }
 }
 

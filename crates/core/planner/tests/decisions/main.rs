@@ -40,6 +40,7 @@ mod rollbacks;
 mod routes;
 mod schedules;
 mod shares;
+mod shields;
 mod silence;
 mod sizing;
 mod standby;

@@ -15,7 +15,7 @@ use tailbound_feed::{
 use tailbound_history::{Inbox, Sealer, Totals};
 use tailbound_ledger::{Ledger, Standing};
 use tailbound_model::{HostName, Incarnation, Mono};
-use tailbound_planner::{Fleet, Overruns, Silences};
+use tailbound_planner::{Fleet, Overruns, Silences, Survey};
 
 use self::{
     lanes::Lanes,
@@ -191,6 +191,7 @@ impl Server {
             leading: self.view.tracker.is_leading(),
             servers: self.size,
             progress: Progress::default(),
+            shield: self.overruns.shield(),
         }];
         self.time.handle_beacons(now, self.view.clock.own_time(io.now), &beacons);
         for relay in 0..RELAYS {
@@ -208,8 +209,9 @@ impl Server {
         let View { ledger, fleet, .. } = &mut self.view;
         let excerpt = io.history.manifest.excerpt(second..second + 1, None, &io.history);
         let excerpt = excerpt.expect("it has every file");
-        self.overruns.enter(ledger, |job| excerpt.of(job).series);
+        self.overruns.enter(&Survey { ledger, fleet, now }, |job| excerpt.of(job).series);
         fleet.in_breach = self.overruns.in_breach().into();
+        fleet.is_shielded = self.overruns.shield().is_some();
     }
 
     /// Applies what is committed, follows the leadership, and publishes assignments.

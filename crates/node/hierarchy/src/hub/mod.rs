@@ -87,6 +87,7 @@ struct Urgent {
     tracker: Tracker,
     relays: HashMap<LinkId, Arc<Outlet<Down>>>,
     members: Vec<Member>,
+    shield: Option<tailbound_wire::Shield>,
 }
 
 #[derive(Debug)]
@@ -139,6 +140,7 @@ impl Hub {
                 tracker: Tracker::new(replica),
                 relays: HashMap::new(),
                 members: Vec::new(),
+                shield: None,
             }),
             resumed: recorded.is_some(),
             breaches: Mutex::default(),
@@ -174,6 +176,11 @@ impl Hub {
     /// After becoming the leader, [`Hub::publish`] every host's assignment.
     pub fn set_leading(&self, leading: bool) {
         self.shared.at_tracker(|tracker| tracker.set_leading(clock::now(), leading));
+    }
+
+    /// Sets what all hosts should pace their batch writers for. Only a leader's counts.
+    pub fn set_shield(&self, shield: Option<tailbound_wire::Shield>) {
+        self.shared.urgent.lock().shield = shield;
     }
 
     /// Tells relays which servers to attach to, and this replica where its peers are.

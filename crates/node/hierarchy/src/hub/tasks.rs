@@ -207,6 +207,7 @@ impl Shared {
             leading: urgent.tracker.is_leading(),
             servers: urgent.members.len(),
             progress: Progress::default(),
+            shield: urgent.shield,
         };
         self.clock.lock().handle_beacons(now, own, std::slice::from_ref(&beacon));
         beacon
