@@ -89,6 +89,9 @@ bodies! {
         pub refusal: Option<Error>,
         /// The run of a batch job that would start. An unchanged job gets one if its pipeline resumes.
         pub run: Option<u32>,
+        /// What its promise would ask of each job that it calls, directly or through others.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub calls: Vec<crate::CallDemand>,
     }
 
     /// The answer to `POST /v1/plan`.
@@ -237,6 +240,9 @@ bodies! {
         /// The services that it waits for, as declared or seen, directly or through others.
         #[serde(default)]
         pub waits_for: Vec<JobKey>,
+        /// What its promise asks of each job that it calls, directly or through others.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub calls: Vec<crate::CallDemand>,
         /// The job file's fields, in a form that `PUT` accepts.
         pub spec: serde_json::Value,
         /// The latest change of version, if there was one.
@@ -367,6 +373,9 @@ bodies! {
         pub job: JobKey,
         /// How it stands, in a sentence.
         pub summary: String,
+        /// Its latest incident of the last hour, with the likely cause.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub incident: Option<crate::Incident>,
         /// What the present measurements say, a sentence each.
         pub findings: Vec<Finding>,
         /// Each best-effort job that a host holds back for its sake, or each host that holds it back.

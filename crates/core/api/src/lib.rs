@@ -23,6 +23,7 @@ macro_rules! inputs {
 
 mod access;
 mod capacity;
+mod chains;
 mod cluster;
 mod error;
 mod events;
@@ -40,6 +41,7 @@ mod volumes;
 
 pub use access::*;
 pub use capacity::*;
+pub use chains::*;
 pub use cluster::*;
 pub use error::*;
 pub use events::*;

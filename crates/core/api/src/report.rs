@@ -165,6 +165,9 @@ bodies! {
         pub late: u64,
         /// Those that failed.
         pub failed: u64,
+        /// What most likely began it. Servers before 0.6.0 do not say.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub cause: Option<crate::IncidentCause>,
     }
 
     /// The attempts at batch tasks that ended in a period, each with all the CPU time that it took.

@@ -108,6 +108,9 @@ pub struct Job {
     /// What its latest load test owed to live requests.
     #[serde(default)]
     pub(crate) shared_limit: Option<tailbound_wire::SharedLimit>,
+    /// See [`Job::hearing`].
+    #[serde(default)]
+    pub(crate) hearing: Option<Arc<crate::Hearing>>,
 }
 
 /// One version of a job, with what has been learned about its size.

@@ -4,9 +4,9 @@
 //! name could not be told from a word. Operators read the whole text, and a team reads it through
 //! [`Ledger::as_told_to`].
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeSet};
 
-use tailbound_model::{DEFAULT_TEAM, JobKey};
+use tailbound_model::{DEFAULT_TEAM, JobId, JobKey};
 
 use crate::{HostId, Ledger};
 
@@ -37,12 +37,23 @@ impl Ledger {
         })
     }
 
-    /// `text` without the names of jobs that are not of `team`.
-    pub fn as_told_to(&self, team: &str, text: &str) -> String {
+    /// The jobs that the services of `team` name in `calls` or `depends_on`, as [`Self::mention`] names them.
+    pub fn named_by(&self, team: &str) -> BTreeSet<String> {
+        let own = self.tended_from(JobId(0)).filter(|job| job.name().team() == team);
+        let named = own.flat_map(|job| {
+            let names = job.spec().template.calling.calls.iter().chain(&job.spec().depends_on);
+            names.map(|name| self.mention(&job.name().resolve(name)).into_owned())
+        });
+        named.collect()
+    }
+
+    /// `text` without the names of jobs that are not of `team`, but for those that it `knows`.
+    pub fn as_told_to(&self, team: &str, knows: impl Fn(&str) -> bool, text: &str) -> String {
         replace_words(text, |before, word| {
             let (owner, name) = word.split_once('/')?;
             let is_foreign = owner != team && !name.contains('/') && self.has_had_team(owner);
-            (is_foreign && !before.ends_with(BEFORE_A_PROGRAM)).then_some(ANOTHER_TEAMS_JOB.into())
+            (is_foreign && !before.ends_with(BEFORE_A_PROGRAM) && !knows(word))
+                .then_some(ANOTHER_TEAMS_JOB.into())
         })
     }
 }

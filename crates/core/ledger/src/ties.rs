@@ -1,6 +1,6 @@
 //! Which jobs wait for which.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobId, JobRef};
@@ -22,6 +22,21 @@ pub struct Ties {
     /// The routers and gateways that should carry its requests, and are not heard.
     #[serde(default)]
     pub silent_proxies: Vec<HostName>,
+    /// The services that have it in their `calls`, and have a promise or such callers of their own.
+    #[serde(default)]
+    pub callers: BTreeSet<JobId>,
+    /// How often its requests call each job in its own `calls`, where that has been counted.
+    #[serde(default)]
+    pub fanout: BTreeMap<JobId, Fanout>,
+}
+
+/// The calls that one job makes to another.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fanout {
+    /// For each of its own requests.
+    pub calls: f32,
+    /// Whether another job's calls came through the same routers, and could not be told from them.
+    pub is_estimate: bool,
 }
 
 impl Job {
@@ -35,7 +50,19 @@ impl Job {
         self.ties.as_ref().map_or(&[], |ties| &ties.silent_proxies)
     }
 
-    fn serves(&self) -> bool {
+    /// See [`Ties::fanout`].
+    pub fn fanout(&self, to: JobId) -> Option<Fanout> {
+        self.ties.as_ref()?.fanout.get(&to).copied()
+    }
+
+    /// Whether its file has `other` in `calls`.
+    pub fn calls(&self, other: &Job) -> bool {
+        let mut names = self.spec().template.calling.calls.iter();
+        names.any(|name| self.name().resolve(name) == *other.name())
+    }
+
+    /// Whether it is a service that has not been stopped.
+    pub fn serves(&self) -> bool {
         !self.stopped && !self.spec().shape.is_batch()
     }
 }
@@ -58,6 +85,12 @@ impl Ledger {
             (caller, visited) = (found.get(visited).copied(), visited + 1);
         }
         found.into_iter().map(|(job, _)| job).collect()
+    }
+
+    /// Those of the job's [`Ties::callers`] that still run, and still call it.
+    pub fn callers<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = &'a Job> {
+        let logged = job.ties.iter().flat_map(|ties| &ties.callers);
+        logged.filter_map(|id| self.job(*id)).filter(move |it| it.serves() && it.calls(job))
     }
 
     /// The names in the `depends_on` of `job` that are no running service.

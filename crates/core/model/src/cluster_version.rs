@@ -59,7 +59,11 @@ pub const ADDED: &[Added] = &[
     (3, "JobSpec", "keeps_max"),
     (3, "Recovery", "first_report"),
     (3, "Volume", "is_missing"),
+    (3, "Job", "hearing"),
+    (3, "RolloutChange", "Hear"),
     (3, "Ties", "silent_proxies"),
+    (3, "Ties", "callers"),
+    (3, "Ties", "fanout"),
     (3, "EventKind", "ProxySilent"),
     (3, "EventKind", "ProxyCleared"),
 ];

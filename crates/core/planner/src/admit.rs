@@ -254,6 +254,7 @@ impl Planner {
         if let Some(job) = active.filter(|job| !job.stopped) {
             survey.check_verifiable(job, &spec)?;
             crate::canary::check_possible(job, &spec)?;
+            survey.check_chain(job, &spec)?;
         }
         let changes = self.new_version(survey, spec, Cause::Submit)?;
         if let Some((job, declare)) = active.zip(changes.first()) {

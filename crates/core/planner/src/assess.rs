@@ -69,6 +69,11 @@ fn rate_of_breach(replicas: &[Replica]) -> f64 {
     if breaching.is_empty() { as_it_is } else { as_it_is.min(if_even) }
 }
 
+/// Whether `rate` is above the `promised` one, beyond chance.
+pub(crate) fn is_over_rate(rate: f64, promised: f64) -> bool {
+    rate > promised * RATE_TOLERANCE + 3.0 * promised.sqrt()
+}
+
 /// Traffic above the promised rate excuses a breach only while the promised rate is still served in
 /// time, and not if the breach began without it, or if that cannot be seen. Both are told.
 fn allow_for_rate(
@@ -78,7 +83,7 @@ fn allow_for_rate(
     rate: f64,
 ) -> (PromiseState, String) {
     let promised = promise.rate as f64;
-    let is_over = |rate| rate > promised * RATE_TOLERANCE + 3.0 * promised.sqrt();
+    let is_over = |rate| is_over_rate(rate, promised);
     if !is_over(rate) {
         return (state, reason);
     }
@@ -176,6 +181,11 @@ impl<'a> Survey<'a> {
     ) -> (PromiseState, String) {
         if state == PromiseState::Broken || replicas.is_empty() {
             return (state, reason);
+        }
+        if let Some((_, lack)) = self.chain_shortfall(job) {
+            let state =
+                if state == PromiseState::Holding { PromiseState::Probation } else { state };
+            return (state, format!("{reason}; {lack}"));
         }
         // Until a canary serves, the promise rests on the old version alone.
         let serves_alone = |old: &&Release| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailbound_ledger::Rollout;
+use tailbound_ledger::{Rollout, Task};
 use tailbound_model::{JobKey, Protocol, SpanFilter};
 use tailbound_wire::{Callee, Endpoint, Phase};
 
@@ -16,7 +16,14 @@ impl Survey<'_> {
     pub fn callee(&self, name: &JobKey, silences: &Silences) -> Callee {
         let service = self.ledger.job_named(name.as_str()).filter(|it| !it.spec().shape.is_batch());
         let Some(job) = service else { return Callee::default() };
-        let (listed, newest) = (self.endpoints(job, silences), &*job.spec().template);
+        let (mut listed, newest) = (self.endpoints(job, silences), &*job.spec().template);
+        if let Some(spell) = job.inquiry().and_then(|it| it.spell.as_ref()) {
+            let is_chosen = |task: &Task| spell.serving.binary_search(&task.id).is_ok();
+            let heard = listed.iter().filter(|(_, host)| !silences.doubts(host.name()));
+            if heard.filter(|(task, _)| is_chosen(task)).count() == spell.serving.len() {
+                listed.retain(|(task, _)| is_chosen(task));
+            }
+        }
         let mut serving = Vec::from_iter(listed.iter().map(|(task, _)| &**job.template_of(task)));
         serving.dedup_by(|a, b| std::ptr::eq(*a, *b));
         let first = serving.first().copied().unwrap_or(newest);

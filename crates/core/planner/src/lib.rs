@@ -15,7 +15,9 @@ mod callee;
 mod callers;
 mod canary;
 mod capacity;
+mod causes;
 mod census;
+mod chain;
 mod endpoints;
 mod health;
 mod listed;
@@ -35,7 +37,9 @@ pub use batch::Dispatcher;
 pub use callers::{CallerEvidence, names_spans};
 pub use canary::{CanaryState, CanaryVerdict};
 pub use capacity::{Capacity, Limit, Range};
+pub use causes::{Blame, Causes, Trouble};
 pub use census::Census;
+pub use chain::{Link, LinkVerdict};
 pub use endpoints::Silences;
 pub use measured::{Fleet, Survey};
 pub use outcome::{Awaited, CanaryStanding, Fate};
@@ -51,13 +55,15 @@ pub struct Planner {
     rng: SmallRng,
     agenda: reconcile::Agenda,
     habits: reconcile::SeenHabits,
+    hearings: reconcile::Hearings,
+    fanouts: chain::Fanouts,
 }
 
 impl Planner {
     /// The same seed and inputs give the same decisions.
     pub fn new(seed: u64) -> Self {
-        let (agenda, habits) = Default::default();
-        Self { rng: SmallRng::seed_from_u64(seed), agenda, habits }
+        let (agenda, habits, hearings, fanouts) = Default::default();
+        Self { rng: SmallRng::seed_from_u64(seed), agenda, habits, hearings, fanouts }
     }
 }
 pub use listed::Listed;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailbound_client::{
     Client,
-    api::{FieldChange, Plan},
+    api::{CallDemand, CallVerdict, FieldChange, Plan},
 };
 use tailbound_jobfile::limits::MAX_FILE_BYTES;
 
@@ -109,6 +109,7 @@ fn print_plan(file: &JobFile, plan: &Plan, set: &JobSet) {
         .iter()
         .flat_map(|it| text_change(it).unwrap_or_else(|| vec![change(it)]))
         .for_each(say);
+    print_calls(&plan.calls);
     if let Some(run) = plan.run {
         say(format!("\nWould start run {run}"));
     }
@@ -125,6 +126,23 @@ fn print_plan(file: &JobFile, plan: &Plan, set: &JobSet) {
     if plan.refusal.is_none() && !plan.diff.is_empty() && !set.is_several() {
         say("\nTo apply it unless someone changes the job first:");
         say(format!("  tailbound apply {} --if-version {version}", file.arguments));
+    }
+}
+
+/// What a promise asks of the jobs down its chain.
+fn print_calls(calls: &[CallDemand]) {
+    if !calls.is_empty() {
+        say("\nIts promise asks of the jobs that it calls:");
+    }
+    for call in calls {
+        let line = format!("  {}: {}", call.to, call.message);
+        say(match call.verdict {
+            CallVerdict::RuledOut => Text::styled(BAD, line),
+            CallVerdict::OverPromise => {
+                Text::styled(WARN, line + ", so this promise is not proven")
+            }
+            CallVerdict::Fits | CallVerdict::NoPromise | CallVerdict::NotKnown => line.into(),
+        });
     }
 }
 

@@ -1,7 +1,8 @@
 //! `report`: was each promise kept, and what did the leftover room yield?
 
 use tailbound_client::api::{
-    BatchReport, CallersReport, Incident, PromiseReport, ReportQuery, TargetReport, percent,
+    BatchReport, CallersReport, CauseKind, Incident, PromiseReport, ReportQuery, TargetReport,
+    percent,
 };
 use tailbound_model::JobRef;
 
@@ -211,11 +212,23 @@ fn print_incidents(promises: &[PromiseReport], shown: usize) {
             grouped(incident.requests),
             grouped(incident.late),
             grouped(incident.failed),
+            or_blank(incident.cause.as_ref().map(|it| match it.kind {
+                CauseKind::Unknown | CauseKind::NoneFound => it.kind.phrase(),
+                _ => it.evidence.as_str(),
+            })),
         ]
     };
     if !latest.is_empty() {
-        const HEADINGS: &[&str] =
-            &["INCIDENT", "JOB", "LASTED", "BAD WINDOWS", "REQUESTS", "LATE", "FAILED"];
+        const HEADINGS: &[&str] = &[
+            "INCIDENT",
+            "JOB",
+            "LASTED",
+            "BAD WINDOWS",
+            "REQUESTS",
+            "LATE",
+            "FAILED",
+            "LIKELY CAUSE",
+        ];
         say("");
         Table::new(HEADINGS, latest.iter().map(row)).print();
     }

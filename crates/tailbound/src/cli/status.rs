@@ -228,7 +228,8 @@ fn measurements(job: &Job) -> Vec<(&'static str, Text)> {
     let waits = (!waits.is_empty()).then(|| ("Waits for", waits.join(", ").into()));
     let facts =
         [measured.map(|text| ("Measured", text)), reason.map(|text| ("Why", text.into())), waits];
-    facts.into_iter().flatten().chain(notes).collect()
+    let calls = job.calls.iter().map(|it| ("Calls", format!("{}: {}", it.to, it.message).into()));
+    facts.into_iter().flatten().chain(calls).chain(notes).collect()
 }
 
 /// "on 2 hosts, where it uses 1.5 cores, for the sake of checkout".

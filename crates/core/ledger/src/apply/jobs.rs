@@ -259,6 +259,7 @@ impl Ledger {
             exposure: None,
             ties: None,
             shared_limit: None,
+            hearing: None,
             forecast: None,
             lengths: Lengths::default(),
             templates: BTreeMap::new(),
@@ -369,6 +370,7 @@ impl Ledger {
         // Each good version's template is among them, so that its bytes are counted.
         in_use.extend(job.good.iter().map(|it| it.revision));
         job.templates.retain(|revision, _| in_use.contains(revision));
+        job.hearing.take_if(|_| !is_same || job.stopped);
         job.lengths = Lengths::default();
         (job.stopped, job.blocked, job.succeeded, job.failed) = (false, None, 0, 0);
         job.run = Arc::default();

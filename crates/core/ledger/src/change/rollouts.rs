@@ -40,6 +40,8 @@ pub enum RolloutChange {
     Score { job: JobId, version: u32, scores: Option<Arc<Scores>>, watch: Option<Arc<Watch>> },
     /// Marks `version` as failed, and leaves it running.
     Condemn { job: JobId, version: u32, failure: String },
+    /// Records how far the callers of `version` have been heard, or that this is over.
+    Hear { job: JobId, version: u32, hearing: Option<Arc<crate::Hearing>> },
 }
 
 impl RolloutChange {
@@ -49,6 +51,7 @@ impl RolloutChange {
             | Self::FailWatch { job, .. }
             | Self::Score { job, .. }
             | Self::Condemn { job, .. }
+            | Self::Hear { job, .. }
             | Self::Publish { job, .. }
             | Self::SetBar { job, .. }
             | Self::Compare { job, .. }
@@ -74,6 +77,9 @@ impl RolloutChange {
                 ledger.note_scores((*job, *version), scores.as_ref(), watch.as_ref())?;
             }
             Self::Condemn { job, version, failure } => ledger.condemn(*job, *version, failure)?,
+            Self::Hear { job, version, hearing } => {
+                ledger.note_hearing((*job, *version), hearing.as_ref())?;
+            }
             Self::Compare { job, version, evidence } => {
                 ledger.note_evidence(*job, *version, evidence)?
             }

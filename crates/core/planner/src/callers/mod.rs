@@ -189,6 +189,27 @@ impl Survey<'_> {
         latest.map(|it| it.stats.total().overtaken.min(u32::MAX.into())).sum()
     }
 
+    /// The calls a second that the router of `host` has lately sent to `job`, if its reports tell them apart.
+    pub(crate) fn calls_from(&self, host: &Host, job: &Job) -> Option<f32> {
+        let (id, periods) =
+            (CallerId::from(host.name()), self.fleet.reports.services.get(&job.id)?);
+        // The newest period may lack callers that have yet to report.
+        let (newest, whole) = self.within(verdict::JUDGED, periods).split_last()?;
+        let mut calls = 0;
+        for period in whole {
+            match period.stats.named.iter().find(|it| it.id == id) {
+                Some(it) => calls += it.counts.requests + it.counts.refused,
+                None if period.stats.others.requests > 0 => return None,
+                None => {}
+            }
+        }
+        // Seconds without a call are not reported, so rare calls are spread over the whole time.
+        let is_busy = whole.len() + 3 >= verdict::JUDGED.as_secs() as usize;
+        let span =
+            if is_busy { newest.first.since(whole[0].first) } else { verdict::JUDGED - PERIOD };
+        Some(calls as f32 / span.as_secs_f32())
+    }
+
     /// Whether routers have lately reported on the job.
     pub(crate) fn is_called(&self, job: JobId) -> bool {
         self.fleet.reports.services.get(&job).is_some_and(|it| !self.within(LATELY, it).is_empty())

@@ -109,6 +109,26 @@ fn retargeted(release: &Release, asked: &Promise) -> Option<Profile> {
     Some(profile)
 }
 
+impl Model<'_> {
+    /// Whether the program of `release` has been measured within the targets of `asked`.
+    pub(crate) fn has_met(release: &Release, asked: &Promise) -> bool {
+        let points = retargeted(release, asked).into_iter().flat_map(|it| it.points);
+        points.into_iter().any(|it| it.held && it.origin.tells_tail())
+    }
+
+    /// A target of `asked` that the program of `release` has far missed at every rate, and the least
+    /// seconds that it took.
+    pub(crate) fn rules_out(release: &Release, asked: &Promise) -> Option<(Target, f32)> {
+        let held = &release.spec.template.promise.as_ref()?.targets;
+        let points = release.profile.as_ref()?.points.iter().filter(|it| it.origin.tells_tail());
+        asked.targets.iter().find_map(|target| {
+            let shares = points.clone().map(|it| tail_against(it, held, &[*target]).low);
+            let least = shares.reduce(f32::min).filter(|it| *it > HOPELESS_TAIL)?;
+            Some((*target, least * target.latency.as_secs_f32()))
+        })
+    }
+}
+
 fn as_guess(profile: Profile) -> Profile {
     let costed = profile.points.into_iter().filter(|point| point.cores > 0.0);
     let points = costed.map(|point| Point { origin: Origin::Guess, ..point }).collect();

@@ -52,7 +52,7 @@ impl<'a> Survey<'a> {
     pub(crate) fn learn(&self, job: &'a Job, replicas: &[&Replica]) -> Option<Change> {
         let promise = job.spec().template.promise.as_ref()?;
         let known = job.current.profile.clone().unwrap_or_default();
-        let seen = self.observe(&known, promise, replicas);
+        let seen = self.observe(job, &known, promise, replicas);
         let duty = even_rate(promise, job.current.replicas);
         let seen = seen.map(|seen| no_cheaper(seen, Model::new(&known, promise), duty));
         let mut profile =
@@ -122,6 +122,7 @@ impl<'a> Survey<'a> {
     /// The mean of the replicas that have traffic, as a profile of one point.
     fn observe(
         &self,
+        job: &'a Job,
         known: &Profile,
         promise: &Promise,
         replicas: &[&Replica],
@@ -162,7 +163,8 @@ impl<'a> Survey<'a> {
             && !pressed
             && (pressure < LEAST_PRESSURE || most(&|it| is_batch_cleared(self, it.host)))
             && seconds >= PROOF_SECONDS
-            && most(&|it| it.is_breaching());
+            && most(&|it| it.is_breaching())
+            && !proven.is_some_and(|it| self.fails_at_any_size(job, replicas, it.rate));
         let is_recorded = self.ledger.cluster_version() >= 3;
         let point = Point {
             rate,

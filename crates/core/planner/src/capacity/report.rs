@@ -89,11 +89,13 @@ impl<'a> Survey<'a> {
         let is_known =
             |limit: &Limit| matches!(limit, Limit::Missed(_)) || each.high <= TOO_WIDE * each.low;
         let serving = Losses::of(self.ledger, job).survivors(job.current.replicas);
+        let covered = self.chain_shortfall(job).map_or(f32::INFINITY, |(rate, _)| rate);
+        let served = model.served(room.low, serving).map(|rate| rate.min(covered));
         Some(Capacity {
             each,
-            proven: model.served(room.low, serving).filter(|_| !self.may_fail_unseen(job)),
+            proven: served.filter(|_| !self.may_fail_unseen(job)),
             serving,
-            low: each.low * self.together(job, model, serving, room.low),
+            low: (each.low * self.together(job, model, serving, room.low)).min(covered),
             limit: model.ceiling(room.high).map(|(_, limit)| limit).filter(is_known),
             slowdown: job.current.profile.as_ref()?.slowdown,
             widening: self.gain_of_more_replicas(job, &self.replicas(job)),

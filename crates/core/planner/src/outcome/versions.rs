@@ -78,6 +78,7 @@ pub(super) fn present<'a>(survey: &Survey<'a>, job: &'a Job, progress: &str) -> 
         }
     }
     let reason = survey.canary_standing(job).map(|it| it.reason).or_else(|| job.blocked.clone());
+    let reason = survey.inquiry_of(job).or(reason);
     let because = because(reason.as_deref().or_else(|| trouble(ledger, job)));
     Fate::Going(if !old.is_empty() {
         let old = old.into_iter().filter(Replica::is_ready).count();

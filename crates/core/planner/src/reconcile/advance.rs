@@ -53,7 +53,10 @@ impl Roster<'_> {
             (self.allowance(survey), is_to_be_undone(survey, self.job));
         for (replica, reason) in &self.surplus {
             let must_wait = is_halted && reason.is_superseded()
-                || replica.is_ready() && survey.ledger.polls_may_lag();
+                || replica.is_ready() && survey.ledger.polls_may_lag()
+                || replica.is_ready()
+                    && *reason == Reason::Outdated
+                    && self.job.inquiry().is_some();
             if !must_wait && let Some(step) = self.stop(survey, replica, *reason, &mut allowance) {
                 advance(
                     transaction,

@@ -84,7 +84,7 @@ impl Planner {
     ) -> Result<(), String> {
         let good = survey.canary_verdict(roster.job).filter(|it| it.state == CanaryState::Good);
         let has_hold = roster.job.spec().canary.is_some_and(|it| it.hold.is_some());
-        if let Some(verdict) = good.filter(|_| has_hold) {
+        if let Some(verdict) = good.filter(|_| has_hold && roster.job.inquiry().is_none()) {
             let changes = self.promote(survey, roster.job, verdict.reason);
             let changes =
                 changes.map_err(|refusal| format!("the canary cannot be promoted: {refusal}"))?;

@@ -122,6 +122,7 @@ impl Roster<'_> {
     fn is_suspected(&self, survey: &Survey) -> bool {
         self.can_go_back()
             && (self.evidence.is_suspected()
+                || self.job.inquiry().is_some()
                 || self.worse_requests().is_some()
                 || self.are_most_down(survey) && self.crashes(survey).is_some())
     }
@@ -160,7 +161,7 @@ impl Roster<'_> {
         let are_most = |count: usize| 2 * count > self.holders.len();
         let Some(quantile) = quantile_of(job).filter(|_| watch.proof == Proof::Unproved) else {
             let are_up = are_most(self.filled().filter(is_up).count());
-            return match are_up || !survey.ledger.counts_crashes(job) {
+            return match (are_up || !survey.ledger.counts_crashes(job)) && job.inquiry().is_none() {
                 true => Finding::Over("there is no longer a case against the program", watch),
                 false => Finding::NothingYet,
             };
@@ -175,6 +176,8 @@ impl Roster<'_> {
             let version = job.version_of(task);
             let figures = describe(&accused, &its, &format!("a replica of version {version}"));
             Finding::Guilty(format!("it did worse after its rollout: {figures}"))
+        } else if job.inquiry().is_some() {
+            Finding::NothingYet
         } else if contest.is_shared() && has_recovered(&accused)
             || are_most(back.count()) && accused.missed == 0 && self.worse_requests().is_none()
         {

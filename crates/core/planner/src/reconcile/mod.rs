@@ -12,6 +12,7 @@ mod closed;
 mod control;
 mod depend;
 mod habits;
+mod hearing;
 mod lives;
 mod overbooked;
 mod precedence;
@@ -23,6 +24,7 @@ mod roster;
 mod schedule;
 mod separate;
 mod shortage;
+mod sides;
 mod sizing;
 mod slow_host;
 mod trial;
@@ -43,6 +45,7 @@ use crate::{Fleet, Planner, Survey, measured::Replica};
 pub(crate) use agenda::Agenda;
 use agenda::Pace;
 pub(crate) use habits::SeenHabits;
+pub(crate) use hearing::Hearings;
 pub(crate) use rollout::is_to_be_undone;
 use roster::Roster;
 
@@ -167,7 +170,7 @@ impl Planner {
         roster.stop_surplus(survey, transaction);
         if transaction.is_empty() && job.class().is_committed() {
             let blocked = self.provide(survey, transaction, roster);
-            depend::tie(survey, transaction, job);
+            depend::tie(survey, transaction, job, &mut self.fanouts);
             say_blocked(survey, transaction, job, stuck.or(blocked));
         }
         roster.track_replacements(survey, transaction);
@@ -228,11 +231,14 @@ fn pace_of(survey: &Survey, roster: &Roster) -> Pace {
         || roster.filled().any(is_ailing)
         || !roster.is_settled()
         || roster.control.is_some()
+        || job.inquiry().is_some()
         || !roster.is_staffed()
         || survey.has_late_proxy(job)
     {
         Pace::Active
-    } else if job.blocked.is_some() || is_unproven && survey.since(job.declared) < LEARNING {
+    } else if job.blocked.is_some()
+        || (is_unproven || job.hearing().is_some()) && survey.since(job.declared) < LEARNING
+    {
         Pace::Learning
     } else {
         Pace::Resting

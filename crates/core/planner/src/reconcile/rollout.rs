@@ -32,7 +32,10 @@ impl Planner {
                 failure,
             })
         };
-        self.try_program(survey, transaction, roster);
+        self.hear_callers(survey, transaction, roster);
+        if transaction.is_empty() {
+            self.try_program(survey, transaction, roster);
+        }
         if !transaction.is_empty() {
             return;
         }

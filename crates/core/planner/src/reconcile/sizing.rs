@@ -48,7 +48,9 @@ impl Planner {
         let job = roster.job;
         let Some(promise) = &job.spec().template.promise else { return Ok(()) };
         let (losses, replicas) = (Losses::of(survey.ledger, job), job.current.replicas);
-        let duty = even_rate(promise, losses.survivors(replicas));
+        let asked = survey.callers_duty(job);
+        let duty_among = |survivors| even_rate(promise, survivors).max(asked(survivors));
+        let duty = duty_among(losses.survivors(replicas));
         let model = survey.model(job);
         let cores = model.and_then(|model| model.cores(duty));
         if cores.is_none() {
@@ -65,7 +67,7 @@ impl Planner {
         let measured = roster.filled().filter(|replica| used(replica) > 0.0).count();
         let mean_use = roster.filled().map(used).sum::<f32>() / measured.max(1) as f32;
         let wishes = roster.filled().filter_map(|replica| {
-            let rate = even_rate(promise, losses.survivors_beside(replicas, replica.host.id));
+            let rate = duty_among(losses.survivors_beside(replicas, replica.host.id));
             let Range { low, high } = if rate == duty { cores } else { model.cores(rate) }?;
             // One that gets more than its share today, or is on a slower host, will at the promised rate too.
             let is_warm = replica.measured.is_some_and(|(_, usage)| usage.cold() <= 1.0);

@@ -44,6 +44,12 @@ pub(super) fn width(survey: &Survey, roster: &Roster) -> Width {
     if job.has_volumes() || job.spec().shape.count() == job.spec().shape.most() {
         return Width::Enough(now);
     }
+    let need = survey.callers_need(job);
+    if let Some(need) = need.filter(|it| it.replicas > now) {
+        let reason = format!("its callers' promises ask {:.0} requests a second of it", need.rate);
+        return Width::Short(need.replicas, reason);
+    }
+    let for_callers = need.map_or(0, |it| it.replicas);
     let for_batch_work = match survey.meets_batch_work(&serving) {
         false => 0,
         true => match survey.on_full_hosts(job, &serving).map(|it| (it, it.replicas(now))) {
@@ -55,7 +61,7 @@ pub(super) fn width(survey: &Survey, roster: &Roster) -> Width {
             None => now,
         },
     };
-    Width::Enough(survey.replicas_enough(job, &serving).max(for_batch_work))
+    Width::Enough(survey.replicas_enough(job, &serving).max(for_batch_work).max(for_callers))
 }
 
 /// Old replicas serve too, and a new version is held to the rate that the last good one has shown, so a

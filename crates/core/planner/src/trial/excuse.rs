@@ -114,6 +114,7 @@ impl Survey<'_> {
             let up = Vec::from_iter(replicas.iter().filter(|it| is_up(it)));
             let spared = replicas.iter().filter(|it| was_always_down(it)).count();
             it.current.replicas > 0 && up.iter().all(|it| is_just_back(it))
+                || it.inquiry().is_some()
                 || up.len() + spared < it.current.replicas as usize
                 || replicas.iter().any(|it| it.is_suffering() || it.totals().failing_seconds > 0)
         };

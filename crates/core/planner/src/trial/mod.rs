@@ -7,12 +7,16 @@ pub(crate) mod compare;
 mod control;
 mod count;
 mod excuse;
+mod spells;
+mod witness;
 
 pub(crate) use control::Contest;
 pub(crate) use count::Evidence;
+pub(crate) use spells::{Showing, Spells};
 use tailbound_ledger::Job;
 use tailbound_model::{Quantile, grouped};
 use tailbound_wire::Totals;
+pub(crate) use witness::Mark;
 
 /// Hosts let best-effort work lengthen a tail, so this many more cores of it excuse a longer one.
 pub(crate) const MORE_BATCH_CORES: f64 = 0.1;

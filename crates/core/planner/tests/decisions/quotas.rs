@@ -171,7 +171,7 @@ fn neither_side_of_a_throttle_is_told_the_others_name() {
     world.notice("h1", Notice { kind: NoticeKind::Throttled(victim), job, evidence });
     let told = |team| {
         let last = world.ledger.events_from(0, |it| it.owner() == Some(team)).next_back();
-        world.ledger.as_told_to(team, &last.unwrap().reason.unwrap())
+        world.ledger.as_told_to(team, |_| false, &last.unwrap().reason.unwrap())
     };
     assert_eq!(
         told("pay"),
@@ -376,7 +376,7 @@ fn a_program_that_cannot_start_is_not_taken_for_another_teams_job() {
     world.set_team("data", &[]);
     let text = "cannot start data/run.sh: no such file; it waits for data/run.sh";
     assert_eq!(
-        world.ledger.as_told_to("default", text),
+        world.ledger.as_told_to("default", |_| false, text),
         "cannot start data/run.sh: no such file; it waits for (another team's job)"
     );
 }

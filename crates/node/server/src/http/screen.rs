@@ -2,9 +2,9 @@
 //!
 //! The answer is walked beside its schema, so this holds for every route and field, also those to
 //! come. An entry that is about another team's job, secret or name is left out of its list, and other
-//! teams' jobs lose their names in explanations. What users wrote themselves is never changed.
+//! teams' jobs lose their names in explanations, unless a file of this team calls them. What users wrote themselves is never changed.
 
-use std::sync::Arc;
+use std::{cell::OnceCell, collections::BTreeSet, sync::Arc};
 
 use axum::{
     Json,
@@ -59,7 +59,8 @@ impl Screen {
         let is_small = body.len() <= SMALL_ANSWER;
         let screen = move || {
             let mut body = serde_json::from_slice(&body).map_err(ApiError::internal)?;
-            let walk = Walk { definitions: &self.definitions, ledger: &ledger, scope: &scope };
+            let (definitions, known) = (&self.definitions, OnceCell::new());
+            let walk = Walk { definitions, ledger: &ledger, scope: &scope, known };
             let schema = self.answer.as_ref().filter(|_| is_success).unwrap_or(&self.error);
             match walk.keeps(schema, &mut body) {
                 true => Ok((head, Json(body)).into_response()),
@@ -74,6 +75,8 @@ struct Walk<'a> {
     definitions: &'a Map<String, Value>,
     ledger: &'a Ledger,
     scope: &'a Scope,
+    /// The jobs that the team's own files name.
+    known: OnceCell<BTreeSet<String>>,
 }
 
 impl Walk<'_> {
@@ -105,7 +108,8 @@ impl Walk<'_> {
             }
             Value::String(text) if text.contains('/') => {
                 if let Some(team) = self.scope.own() {
-                    *text = self.ledger.as_told_to(team.as_str(), text);
+                    let known = || self.known.get_or_init(|| self.ledger.named_by(team.as_str()));
+                    *text = self.ledger.as_told_to(team.as_str(), |it| known().contains(it), text);
                 }
             }
             _ => {}

@@ -53,7 +53,7 @@ pub fn notes<'a>(survey: &Survey<'a>, job: &'a tailbound_ledger::Job) -> Vec<Not
 
 pub async fn read(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, scope, .. }): Extension<Cleared>,
     Name(name): Name<JobKey>,
     Query(query): Query<TaskQuery>,
 ) -> ApiResult<Response> {
@@ -88,6 +88,9 @@ pub async fn read(
             promotion: super::why::history::promotion(&ledger, job),
             notes,
             waits_for: ledger.dependencies(job).iter().map(|it| it.name().clone()).collect(),
+            calls: replica
+                .measurements
+                .survey(&ledger, |it| super::causes::calls(&it, &scope, job.spec())),
             spec: tailbound_jobfile::to_json(job.spec()),
             rollout,
             ended: job.run.ended.map(|at| at.seconds()),

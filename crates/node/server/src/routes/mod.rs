@@ -4,6 +4,7 @@
 
 mod access;
 mod capacity;
+mod causes;
 mod changes;
 pub mod cluster;
 mod discovery;

@@ -18,7 +18,7 @@ use super::{
     gateways::check_new_routes,
 };
 use crate::{
-    http::{ApiError, ApiResult, Cleared, Input, json_aside},
+    http::{ApiError, ApiResult, Cleared, Input, Scope, json_aside},
     replica::Replica,
     views,
 };
@@ -34,10 +34,10 @@ pub struct JobFiles {
 
 pub async fn one(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, scope, .. }): Extension<Cleared>,
     JobBody(spec): JobBody,
 ) -> ApiResult<Response> {
-    json_aside(move || rehearse(&replica, &mut throwaway(&ledger), spec)).await
+    json_aside(move || rehearse(&replica, &scope, &mut throwaway(&ledger), spec)).await
 }
 
 pub async fn several(
@@ -54,7 +54,12 @@ pub async fn several(
             }
             let name = job["name"].as_str().unwrap_or_default().parse();
             let name = name.map_err(|cause| ApiError::invalid("name", cause))?;
-            rehearse(&replica, &mut draft, read_job(&scope, &name, job.to_string().as_bytes())?)
+            rehearse(
+                &replica,
+                &scope,
+                &mut draft,
+                read_job(&scope, &name, job.to_string().as_bytes())?,
+            )
         });
         Ok(Plans { plans: plans.collect::<ApiResult<_>>()? })
     })
@@ -66,7 +71,12 @@ fn throwaway(ledger: &Ledger) -> Draft {
 }
 
 /// Admits the job on `draft`, where it then holds its room, its quota and its routes.
-fn rehearse(replica: &Replica, draft: &mut Draft, spec: Arc<JobSpec>) -> ApiResult<Plan> {
+fn rehearse(
+    replica: &Replica,
+    scope: &Scope,
+    draft: &mut Draft,
+    spec: Arc<JobSpec>,
+) -> ApiResult<Plan> {
     let before = super::with_record(draft.ledger().clone().into(), &spec.name);
     check_new_routes(&before, &spec)?;
     let present = before.job_named(spec.name.as_str()).filter(|job| job.is_kept_by(&spec));
@@ -79,8 +89,10 @@ fn rehearse(replica: &Replica, draft: &mut Draft, spec: Arc<JobSpec>) -> ApiResu
         displaced: Vec::new(),
         refusal: None,
         run: None,
+        calls: Vec::new(),
     };
     let command = replica.measurements.survey(draft.ledger(), |survey| {
+        plan.calls = super::causes::calls(&survey, scope, &spec);
         Planner::new(rand::random()).admit(survey, &Request::Submit { spec }, None, None)
     });
     match draft.push(command) {

@@ -19,7 +19,7 @@ use tailbound_model::JobKey;
 use tailbound_planner::names_spans;
 use tailbound_sketch::{Bounds, Seen, Spending, Tally};
 
-use super::{history::vet, latency::period, with_record};
+use super::{causes, history::vet, latency::period, with_record};
 use crate::{
     expected, figures,
     http::{ApiResult, Cleared, LargeReads, Query, aside, json_aside},
@@ -61,6 +61,7 @@ pub async fn read(
     json_aside(move || {
         let _turn = turn;
         let mut promises = promises(&account, &ledger);
+        causes::explain(&ledger, promises.iter_mut().flat_map(|it| &mut it.incidents));
         for promise in promises.iter_mut().filter(|_| query.job.is_some()) {
             let (label, reason) = (promise.verdict().into(), promise.misses_in_words());
             promise.in_words = Some(Mark { label, reason: reason.unwrap_or_default() });
@@ -80,7 +81,7 @@ pub async fn read(
 
 pub async fn incidents(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { scope, deadline, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, scope, deadline, .. }): Extension<Cleared>,
     Query(query): Query<IncidentQuery>,
 ) -> ApiResult<Response> {
     let (has_history, hub) = (replica.hub.caught_up(deadline).await, replica.hub.clone());
@@ -91,7 +92,8 @@ pub async fn incidents(
             scope.shows(name.team()) && query.job.as_ref().is_none_or(|only| only == name)
         });
         let all = spells.iter().flat_map(|(named, spells)| incidents_in(&named.name, spells));
-        let (incidents, from) = latest(all.collect(), from);
+        let (mut incidents, from) = latest(all.collect(), from);
+        causes::explain(&ledger, &mut incidents);
         Ok((incidents, (from > hour_ago).then_some(from)))
     })
     .await?;
@@ -100,6 +102,15 @@ pub async fn incidents(
     let provisional = vet(&replica, has_history.and(written), query.provisional)?;
     let time = replica.hub.now().seconds();
     json_aside(move || Ok(IncidentList { time, incidents, complete_from, provisional })).await
+}
+
+/// The job's latest incident of the last hour, with its cause.
+pub fn latest_incident(replica: &Replica, ledger: &Ledger, job: &JobKey) -> Option<Incident> {
+    let hour_ago = (replica.hub.now().0 / 1000).saturating_sub(RECENT_SECONDS);
+    let own = replica.hub.spells(hour_ago).1.into_iter().filter(|(named, _)| named.name == *job);
+    let mut last = own.flat_map(|(_, spells)| incidents_in(job, &spells)).max_by_key(|it| it.end);
+    causes::explain(ledger, &mut last);
+    last
 }
 
 /// The last to end of `all` incidents `from` a second on, and the second from which none is left out.
@@ -120,6 +131,7 @@ fn incidents_in(job: &JobKey, spells: &[Spell]) -> Vec<Incident> {
         requests: spell.requests,
         late: spell.missed.saturating_sub(spell.failed),
         failed: spell.failed,
+        cause: None,
     };
     spells.iter().filter(|spell| spell.is_incident()).map(incident).collect()
 }
@@ -233,6 +245,7 @@ mod tests {
                 requests: 2,
                 late: 2,
                 failed: 0,
+                cause: None,
             };
             let (listed, from) = latest((100..100 + count).map(incident).collect(), 50);
             (listed.len(), from)

@@ -19,6 +19,7 @@ pub fn findings(survey: &Survey, recent: &Excerpt, job: &Job) -> Vec<Finding> {
         absent(survey.ledger, job)
             .map(|note| Finding { host: None, message: format!("{}: {}", note.cause, note.cure) }),
     );
+    findings.extend(survey.inquiry_of(job).map(|message| Finding { host: None, message }));
     if let Some(reliance) = job.reliance()
         && let Some(dependent) = survey.ledger.job(reliance.dependent)
     {

@@ -33,10 +33,12 @@ pub async fn explain(
     let (server, known) = (replica.clone(), ledger.clone());
     let (mut why, mut suspects) = aside(move || {
         let recent = figures::recent(&server);
+        let incident = super::report::latest_incident(&server, &known, &name);
         server.measurements.survey(&known, |survey| {
             let job = known.job_named(name.as_str()).filter(|_| query.host.is_none());
             let suspects = job.map(|job| culprits::suspects(&survey, &recent, job));
-            Ok((why(&survey, &recent, name, query.host.as_ref())?, suspects.unwrap_or_default()))
+            let why = Why { incident, ..why(&survey, &recent, name, query.host.as_ref())? };
+            Ok((why, suspects.unwrap_or_default()))
         })
     })
     .await?;
@@ -78,7 +80,7 @@ fn why(survey: &Survey, recent: &Excerpt, name: JobKey, only: Option<&HostName>)
     findings.extend(job.and_then(|job| restraints::finding(survey, job, &restraints)));
     let skipped = crate::views::skipped_events(survey.ledger, 0);
     findings.extend(skipped.map(|message| Finding { host: None, message }));
-    Ok(Why { job: name, summary, findings, restraints, events })
+    Ok(Why { job: name, summary, incident: None, findings, restraints, events })
 }
 
 #[test]
