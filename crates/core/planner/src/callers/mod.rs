@@ -203,11 +203,7 @@ impl Survey<'_> {
                 None => {}
             }
         }
-        // Seconds without a call are not reported, so rare calls are spread over the whole time.
-        let is_busy = whole.len() + 3 >= verdict::JUDGED.as_secs() as usize;
-        let span =
-            if is_busy { newest.first.since(whole[0].first) } else { verdict::JUDGED - PERIOD };
-        Some(calls as f32 / span.as_secs_f32())
+        Some(calls as f32 / newest.first.since(whole.first()?.first).as_secs_f32())
     }
 
     /// Whether routers have lately reported on the job.

@@ -164,7 +164,7 @@ impl<'a> Survey<'a> {
             && (pressure < LEAST_PRESSURE || most(&|it| is_batch_cleared(self, it.host)))
             && seconds >= PROOF_SECONDS
             && most(&|it| it.is_breaching())
-            && !proven.is_some_and(|it| self.fails_at_any_size(job, replicas, it.rate));
+            && !self.fails_at_any_size(job, replicas);
         let is_recorded = self.ledger.cluster_version() >= 3;
         let point = Point {
             rate,

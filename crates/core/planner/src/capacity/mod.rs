@@ -6,6 +6,7 @@
 //! job needs of its hosts, `scaling` and `full_hosts` into its number of replicas, and `report` into what its owner is told.
 
 mod demand;
+mod failures;
 mod full_hosts;
 mod inherit;
 mod learn;

@@ -3,7 +3,7 @@
 //! Growth needs late requests at a rate that has never held. Removal leaves no replica more than has held,
 //! so that the same traffic never leads to both.
 
-use std::{cell::OnceCell, collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use tailbound_ledger::{Job, Release};
 use tailbound_model::{Origin, Promise};
@@ -12,7 +12,6 @@ use super::{FULLNESS, Losses, Model, even_rate};
 use crate::{
     Survey,
     assess::describe,
-    health::most,
     measured::{KEPT_WINDOWS, Replica},
 };
 
@@ -28,7 +27,7 @@ const SHIFTED_AFTER: Duration = Duration::from_secs(2);
 pub(super) const NEW_RATE: f32 = 1.05;
 /// After growth a replica gets at most this share of what overwhelmed it. Traffic beyond the promise
 /// keeps the same slack when replicas go.
-const RELIEF: f32 = 0.8;
+pub(super) const RELIEF: f32 = 0.8;
 /// One step multiplies the serving replicas by at most this, since light traffic proves little.
 const LARGEST_STEP: f32 = 4.0;
 /// A service is calm while no more than one replica in this many is over target.
@@ -92,9 +91,6 @@ impl<'a> Survey<'a> {
             return (refused > 0.0 || 2 * swamped > serving.len()).then_some(overload);
         };
         let held = proof.rate * count;
-        if refused == 0.0 && self.fails_at_any_size(job, serving, proof.rate) {
-            return None;
-        }
         if lasting <= NEW_RATE * held + (held / windows as f32).sqrt() {
             return None;
         }
@@ -107,33 +103,8 @@ impl<'a> Survey<'a> {
         Some(Overload { offered, each, reason })
     }
 
-    /// Whether most of the `serving` replicas fail requests that more replicas would fail too. An overloaded
-    /// replica is slow, or sheds only what is beyond the rate that it has `held`.
-    pub(super) fn fails_at_any_size(&self, job: &'a Job, serving: &[&Replica], held: f32) -> bool {
-        let is_at_fault = |it: &&Job| {
-            let failed = self
-                .callers_of_job(it)
-                .is_some_and(|it| it.failed > it.late.max(it.requests / 100));
-            let mut witnesses = it.hearing().into_iter().flat_map(|it| &it.witnesses);
-            failed
-                || it.inquiry().is_some()
-                || witnesses.any(|it| it.job == job.id && it.inquiries == 0)
-        };
-        let has_a_cause = OnceCell::new();
-        let targets = job.spec().template.promise.iter().flat_map(|it| &it.targets);
-        let target = targets.map(|it| it.latency.as_secs_f32()).fold(0.0, f32::max);
-        most(serving.iter().filter_map(|it| it.measured).map(|(_, usage)| {
-            let outcomes = usage.breach.outcomes;
-            let has_a_cause = || {
-                *has_a_cause.get_or_init(|| self.ledger.dependencies(job).iter().any(is_at_fault))
-            };
-            outcomes.failed > outcomes.late
-                && (usage.recent.p90 <= target && outcomes.good < RELIEF * held || has_a_cause())
-        }))
-    }
-
     /// The requests a second that proxies refuse as a surge, and that no host sees.
-    fn refused_rate(&self, job: &Job) -> f32 {
+    pub(super) fn refused_rate(&self, job: &Job) -> f32 {
         self.callers_of_job(job).map_or(0.0, |callers| callers.refused_rate as f32)
     }
 

@@ -15,7 +15,7 @@ use crate::{
 
 /// Each sample covers this time, so that none overlap.
 const INTERVAL: Duration = Duration::from_secs(KEPT_WINDOWS as u64);
-/// The fewest requests that give a figure.
+/// The fewest requests that give a figure. With fewer calls than this, it is an estimate.
 const LEAST_REQUESTS: f32 = 50.0;
 /// Each sample leaves the earlier ones this much of their weight.
 const FADE: f32 = 0.9;
@@ -87,7 +87,10 @@ impl Fanouts {
             let mut enough = (0..2).filter(|at| sums[*at].requests >= LEAST_REQUESTS);
             let Some(at) = enough.next() else { continue };
             let calls = rounded(sums[at].calls / sums[at].requests);
-            let (found, known) = (Fanout { calls, is_estimate: at == 1 }, logged.get(&callee.id));
+            let (found, known) = (
+                Fanout { calls, is_estimate: at == 1 || sums[at].calls < LEAST_REQUESTS },
+                logged.get(&callee.id),
+            );
             let is_news = |it: &Fanout| {
                 it.is_estimate != found.is_estimate
                     || (it.calls - calls).abs() > NOISE * it.calls

@@ -51,12 +51,11 @@ impl Roster<'_> {
         }
         let (mut allowance, is_halted) =
             (self.allowance(survey), is_to_be_undone(survey, self.job));
+        let is_held = self.is_held_for_callers();
         for (replica, reason) in &self.surplus {
             let must_wait = is_halted && reason.is_superseded()
                 || replica.is_ready() && survey.ledger.polls_may_lag()
-                || replica.is_ready()
-                    && *reason == Reason::Outdated
-                    && self.job.inquiry().is_some();
+                || replica.is_ready() && *reason == Reason::Outdated && is_held;
             if !must_wait && let Some(step) = self.stop(survey, replica, *reason, &mut allowance) {
                 advance(
                     transaction,

@@ -185,8 +185,7 @@ impl Tally {
             }
             Showing::Follows([with, without]) => {
                 let name = survey.job_name(caller.id);
-                let figures =
-                    describe(&with, &without, "the times when only the old version served");
+                let figures = describe(&with, &without, "times when only the old version served");
                 return Some(format!(
                     "it breaks the promise of {name}, which calls it. That came and went with its \
                      traffic four times: while it had a share, {figures}"

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tailbound_ledger::{HostId, Job};
+use tailbound_ledger::{HostId, Intent, Job, Task};
 use tailbound_model::TaskId;
 
 use super::roster::Roster;
@@ -12,7 +12,7 @@ use crate::{
     measured::Replica,
 };
 
-/// For a few seconds, an old replica may be given this many times what it is known or sized to serve.
+/// For a few seconds, an old replica may be given this many times what it was sized for or has held.
 const STRETCH: f32 = 2.0;
 
 /// The replicas that are ready on hosts that are heard and well.
@@ -21,6 +21,24 @@ pub(super) struct Sides<'a> {
     pub(super) new: Vec<Replica<'a>>,
     /// Those of the one before.
     pub(super) old: Vec<Replica<'a>>,
+    /// Whether the present program has places on several hosts, ready or not.
+    is_spread: bool,
+}
+
+impl Roster<'_> {
+    /// The hosts of the present program's replicas that are `chosen`.
+    fn hosts_of_program(&self, chosen: impl Fn(&Task) -> bool) -> BTreeSet<HostId> {
+        let is_new = |it: &&Replica| *self.job.template_of(it.task) == self.job.spec().template;
+        self.filled().filter(is_new).filter(|it| chosen(it.task)).map(|it| it.host.id).collect()
+    }
+
+    /// Whether an inquiry keeps the old replicas. One may go first if the new program needs its room to
+    /// reach a second host, since on one host it cannot be told from that host.
+    pub(super) fn is_held_for_callers(&self) -> bool {
+        self.job.inquiry().is_some()
+            && (self.hosts_of_program(|it| it.intent == Intent::Run).len() > 1
+                || self.hosts_of_program(|_| true).len() < 2)
+    }
 }
 
 impl<'a> Sides<'a> {
@@ -34,7 +52,7 @@ impl<'a> Sides<'a> {
             all.partition(|it| *job.template_of(it.task) == job.spec().template);
         let before = job.previous_template().map(|it| &it.spec.template);
         old.retain(|it| Some(job.template_of(it.task)) == before);
-        Self { new, old }
+        Self { new, old, is_spread: roster.hosts_of_program(|_| true).len() > 1 }
     }
 
     fn all(&self) -> impl Iterator<Item = &Replica<'a>> {
@@ -79,7 +97,10 @@ impl<'a> Sides<'a> {
                 || seen.failing_for > 0
                 || is_alone && seen.late_for > 0
         };
-        !self.new.is_empty() && self.can_old_serve(job) && !self.all().any(is_in_trouble)
+        !self.new.is_empty()
+            && !(is_alone && self.is_spread)
+            && self.can_old_serve(job)
+            && !self.all().any(is_in_trouble)
     }
 
     fn can_old_serve(&self, job: &Job) -> bool {
@@ -90,9 +111,10 @@ impl<'a> Sides<'a> {
         let Some(promise) = &before.spec.template.promise else {
             return STRETCH * count >= before.replicas as f32;
         };
-        let known = Model::of(before).map(|it| it.rate(f32::INFINITY));
-        let sized = even_rate(promise, before.replicas).max(known.map_or(0.0, |it| it.low));
-        let each = (STRETCH * sized).min(known.map_or(f32::INFINITY, |it| it.high));
+        let model = Model::of(before);
+        let held = model.and_then(|it| it.proof(f32::INFINITY)).map_or(0.0, |it| it.rate);
+        let each = STRETCH * even_rate(promise, before.replicas).max(held);
+        let each = model.map_or(each, |it| each.min(it.rate(f32::INFINITY).high));
         let rates = self.all().filter_map(|it| it.measured).map(|(_, it)| it.breach.rate_over(3));
         let (traffic, most) = (rates.sum::<f32>(), count * each);
         self.old.len() >= before.replicas as usize || traffic <= most + 3.0 * most.sqrt()

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailbound_ledger::{
     Bar, Change, Intent, Job, Reason, Release, Rollout, RolloutChange, Track, Transaction,
 };
-use tailbound_model::{Class, PromiseState};
+use tailbound_model::{Class, PromiseState, WINDOW};
 use tailbound_wire::{Doubt, Phase, Tail, USEFUL_LIFE};
 
 use super::{roster::Roster, step};
@@ -109,6 +109,11 @@ impl Roster<'_> {
         }
         let Track { stint, proven, .. } = survey.ledger.track(replica.task);
         let least = if !proven && frees_room(self.job) { USEFUL_LIFE } else { SETTLE };
+        // A job with no promise of its own would otherwise be gone before its callers' requests are read.
+        let heard =
+            self.job.hearing().filter(|_| !proven && replica.task.class != Class::Guaranteed);
+        let heard = heard.map(|_| PROOF_WINDOWS * WINDOW);
+        let least = least.max(heard.unwrap_or_default());
         let is_short = survey.ledger.crashes(replica.task) > 0
             && stint < if proven { USEFUL_LIFE } else { SHORT_LIFE };
         if is_short { least.max(stint * 3 / 2) } else { least }

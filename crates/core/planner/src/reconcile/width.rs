@@ -32,6 +32,9 @@ pub(super) enum Width {
 
 pub(super) fn width(survey: &Survey, roster: &Roster) -> Width {
     let (job, now) = (roster.job, roster.job.current.replicas);
+    if survey.fails_at_any_size(job, &Vec::from_iter(roster.filled())) {
+        return Width::Enough(now);
+    }
     if !roster.is_settled() {
         return surge_in_a_rollout(survey, roster).unwrap_or(Width::Enough(now));
     }

@@ -83,7 +83,7 @@ fn a_surge_is_named_with_its_rate() {
 #[test]
 fn a_lost_host_is_named_only_if_it_ran_the_job_or_its_dependency() {
     for job in ["web", "store"] {
-        let (blame, text) = after(|it| drop(it.silent.insert(it.ready(job).remove(0))));
+        let (blame, text) = after(|it| it.silent.extend(it.ready(job)));
         assert_eq!(blame, Blame::LostHost);
         assert!(text.contains(&format!("ran a replica of {job}, was declared lost")), "{text}");
     }

@@ -82,21 +82,21 @@ fn a_promise_is_carried_down_the_chain_once_its_calls_are_counted() {
 
 #[test]
 fn callers_add_up_and_are_not_proven_above_what_their_dependency_promises() {
-    let web = file("web", 100, "calls = ['store']; replicas = 2");
-    let mut world = with(&[web.clone(), file("store", 250, "")]);
+    let web = file("web", 200, "calls = ['store']; replicas = 2");
+    let mut world = with(&[web.clone(), file("store", 300, "")]);
     call(&mut world, 60, &[("web", "store", 1.0)]);
     let state = |world: &World| world.survey().assess(world.job("web"));
     assert_eq!(state(&world).state, Some(PromiseState::Holding));
     // It shares both hosts, and so both routers.
     world.accept(&file("admin", 200, "calls = ['store']; replicas = 2"));
     call(&mut world, 40, &[("web", "store", 1.0), ("admin", "store", 2.0)]);
-    let message = "1 call for each request, so 100 a second, and 500 with its other callers; it promises only 250";
+    let message = "1 call for each request, so 200 a second, and 600 with its other callers; it promises only 300";
     assert_eq!(plan(&world, &web)[0].message, message);
     assert_eq!(state(&world).state, Some(PromiseState::Probation));
     assert!(
-        state(&world).reason.contains("not proven above 50 requests a second, because of store")
+        state(&world).reason.contains("not proven above 100 requests a second, because of store")
     );
-    assert_eq!(world.survey().capacity(world.job("web")).unwrap().proven, Some(50.0));
+    assert_eq!(world.survey().capacity(world.job("web")).unwrap().proven, Some(100.0));
     world.request(Request::Stop { job: "admin".parse().unwrap() });
     assert_eq!(state(&world).state, Some(PromiseState::Holding));
 }
@@ -161,15 +161,21 @@ fn a_target_below_what_a_dependency_takes_is_refused_if_requests_wait_for_it() {
 #[test]
 fn a_dependency_that_may_grow_follows_its_callers_promises_up_and_down() {
     let web = |rate| file("web", rate, "calls = ['store']");
-    let mut world = with(&[web(100), file("store", 200, "max_replicas = 2")]);
-    world.programs.insert("store", Program { cores: 0.5, workers: Some(1), ..HEALTHY });
+    let mut world = with(&[web(100), file("store", 100, "max_replicas = 6")]);
     let mut replicas_at = |rate, seconds| {
         world.accept(&web(rate));
-        call(&mut world, seconds, &[("web", "store", 1.0)]);
+        for _ in 0..seconds {
+            let requests = 100 / world.job("store").current.replicas;
+            let cores = f64::from(requests) * 0.005;
+            world
+                .programs
+                .insert("store", Program { cores, requests, workers: Some(1), ..HEALTHY });
+            call(&mut world, 1, &[("web", "store", 1.0)]);
+        }
         world.job("store").current.replicas
     };
-    let before = replicas_at(100, 60);
-    assert_eq!([before, replicas_at(300, 100), replicas_at(100, 200)], [1, 2, 1]);
+    let counts = [replicas_at(100, 60), replicas_at(200, 100), replicas_at(100, 200)];
+    assert_eq!(counts, [1, 2, 1]);
 }
 
 #[test]

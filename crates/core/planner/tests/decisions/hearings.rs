@@ -6,7 +6,7 @@ use tailbound_planner::{Awaited, Fate, Request};
 
 use crate::{
     trials::{answers, change_leader},
-    world::{HEALTHY, IDLE, World},
+    world::{HEALTHY, IDLE, Program, World},
 };
 
 const STORE: &str = "promise = 'p99 under 25 ms at 200 rps'; replicas = 2";
@@ -64,25 +64,26 @@ fn a_version_that_breaks_its_caller_is_not_rolled_out() {
         (STORE, false, 0.0),
         (&canary, true, 0.0),
         ("promise", true, 0.0),
-        ("class = 'reserved'; replicas = 3", true, 0.0),
+        ("class = 'reserved'; replicas = 3; replace = 'start-first'", true, 0.0),
     ] {
         let mut world = chain(store);
         suffer(&mut world, 30, fails, |_| usual);
-        let before = world.tasks("store");
         world.accept(&format!("store new; {store}"));
-        suffer(&mut world, 70, fails, |world| share_of_new(world, "store").max(usual));
+        suffer(&mut world, 70, fails, |world| {
+            assert!(routed(world, "store").iter().any(|it| !it.1), "{store}, {fails}, {usual}");
+            share_of_new(world, "store").max(usual)
+        });
         assert_runs(&world, "store", "old");
-        assert!(world.tasks("store").iter().map(|it| it.id).eq(before.iter().map(|it| it.id)));
         let fate = world.survey().outcome(world.job("store"), Awaited::Version(2), "");
         assert!(matches!(&fate, Fate::Failed(it) if it.contains("the promise of web")), "{fate:?}");
     }
 }
 
 #[test]
-fn a_good_version_rolls_out_as_fast_as_without_callers_and_its_hearing_ends() {
+fn a_good_version_opens_no_inquiry_and_its_hearing_ends() {
     let mut world = chain(STORE);
     world.accept(&format!("store new; {STORE}"));
-    world.run_checking(7, |world| assert_eq!(world.job("store").inquiry(), None));
+    world.run_checking(10, |world| assert_eq!(world.job("store").inquiry(), None));
     assert_runs(&world, "store", "new");
     assert!(world.job("store").hearing().is_some());
     world.run(10);
@@ -110,7 +111,7 @@ fn one_control_is_not_given_the_traffic_of_many_replicas() {
     let mut world = chain(store);
     world.programs.insert("w1", IDLE);
     world.accept(&format!("store new; {store}"));
-    world.run(40);
+    world.run_until(120, |world| world.job("store").rollout == Rollout::Complete);
     suffer(&mut world, 90, true, |world| {
         assert!(routed(world, "store").len() >= 8);
         1.0
@@ -199,7 +200,7 @@ fn routers_use_every_replica_as_soon_as_an_old_one_falls_silent() {
     let mut world = chain(STORE);
     world.accept(&format!("store new; {STORE}"));
     suffer(&mut world, 3, true, |world| share_of_new(world, "store"));
-    for _ in 0..20 {
+    for _ in 0..30 {
         if share_of_new(&world, "store") > 0.0 {
             suffer(&mut world, 1, true, |world| share_of_new(world, "store"));
         }
@@ -233,7 +234,7 @@ fn a_deploy_that_mends_its_callers_is_not_held_up() {
     let mut world = chain(STORE);
     suffer(&mut world, 15, true, |_| 1.0);
     world.accept(&format!("store new; {STORE}"));
-    suffer(&mut world, 8, true, |world| {
+    suffer(&mut world, 10, true, |world| {
         assert_eq!(world.job("store").inquiry(), None);
         1.0 - share_of_new(world, "store")
     });
@@ -260,8 +261,24 @@ fn quick_failures_add_no_replicas_and_shed_load_does() {
         world.programs.insert("w1", HEALTHY);
         world.accept("web w1; promise; replicas = 2; max_replicas = 8");
         world.run(60);
-        world.programs.insert("w1", crate::world::Program { requests, failed, ..HEALTHY });
+        world.programs.insert("w1", Program { requests, failed, ..HEALTHY });
         world.run(60);
         assert_eq!(world.job("web").current.replicas > 2, grows, "{failed} of {requests}");
     }
+}
+
+#[test]
+fn a_caller_adds_no_replicas_while_a_version_that_breaks_it_comes_and_goes() {
+    let mut world = chain(STORE);
+    world.accept(&format!("web w1; {WEB}; max_replicas = 8"));
+    world.run(30);
+    world.accept(&format!("store new; {STORE}"));
+    for _ in 0..70 {
+        // Its traffic is new to it, and the failures are too few to look like a collapse.
+        let failed = (20.0 * share_of_new(&world, "store")) as u32;
+        world.programs.insert("w1", Program { requests: 90, failed, cores: 0.1, ..HEALTHY });
+        world.run(1);
+    }
+    assert_runs(&world, "store", "old");
+    assert_eq!(world.job("web").current.replicas, 2);
 }
