@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, TaskId};
 use tailbound_wire::Totals;
 
-use crate::{Conflict, Job, Ledger, Rollout, Steady};
+use crate::{Conflict, Event, EventKind, Job, Ledger, Rollout, Steady};
 
 /// The callers that have yet to show that they work with a service's new program.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,11 +77,16 @@ impl Ledger {
         &mut self,
         (id, version): (JobId, u32),
         hearing: Option<&Arc<Hearing>>,
+        acquittal: Option<&str>,
     ) -> Result<(), Conflict> {
         if self.active_job(id)?.current.version != version {
             return Err(Conflict::Job);
         }
         self.job_mut(id).hearing = hearing.cloned();
+        if acquittal.is_some() {
+            let event = Event::new(EventKind::Acquitted).job(self.jobs[&id].name());
+            self.record(event.because(acquittal));
+        }
         Ok(())
     }
 }

@@ -61,6 +61,7 @@ pub const ADDED: &[Added] = &[
     (3, "Volume", "is_missing"),
     (3, "Job", "hearing"),
     (3, "RolloutChange", "Hear"),
+    (3, "EventKind", "Acquitted"),
     (3, "Ties", "silent_proxies"),
     (3, "Ties", "callers"),
     (3, "Ties", "fanout"),

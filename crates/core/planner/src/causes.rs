@@ -126,7 +126,7 @@ impl<'a> Causes<'a> {
             _ if it.time.0 < from => false,
             HostLost | HostSick | Harm => true,
             Submitted | RolledOut | RolloutFailed | JobStopped | Reserved | Released
-            | Protected | NotBatch => it.job.is_some_and(|job| names.contains(job)),
+            | Protected | NotBatch | Acquitted => it.job.is_some_and(|job| names.contains(job)),
             _ => false,
         };
         let oldest =
@@ -160,7 +160,7 @@ impl<'a> Causes<'a> {
         findings.sort_by_key(|it| it.0);
         let found = findings.first().filter(|it| it.0 < Weight::LaterChange).map(|it| it.1);
         findings.retain(|it| found.is_none() || it.0 < Weight::EarlierChange);
-        let nothing = "no deploy, surge, lost host or batch work was found at its start".to_owned();
+        let nothing = "no deploy, surge, lost host or batch work explains its start".to_owned();
         let texts = found.is_none().then_some(nothing).into_iter();
         let texts = texts.chain(findings.into_iter().map(|it| it.2)).take(1 + MAX_OTHERS);
         (found.unwrap_or(Blame::NoneFound), Vec::from_iter(texts).join("; also, "))
@@ -180,22 +180,20 @@ impl<'a> Causes<'a> {
                 && trouble.until(it) < trouble.length()
         });
         let findings = changes.map(|(at, change)| {
-            let later = events[at + 1..].iter();
-            let mut later = later.filter(|it| it.kind != Submitted || !is_scale(it));
+            let later = events[at + 1..].iter().filter(|it| it.kind != Submitted || !is_scale(it));
+            let own = later.clone().take_while(|it| it.kind != Submitted);
+            let is_during =
+                |it: &Event| (0..=trouble.length() + VERDICT_DELAY).contains(&trouble.until(it));
+            let failure = own.clone().find(|it| it.kind == RolloutFailed && is_during(it));
+            // A stop lasts until the job gets a version again.
             let end =
                 later.clone().find(|it| matches!(it.kind, RolledOut | RolloutFailed | Submitted));
-            let failure = later.find(|it| matches!(it.kind, RolloutFailed | Submitted));
-            let failure = failure.filter(|it| {
-                it.kind == RolloutFailed
-                    && (0..=trouble.length() + VERDICT_DELAY).contains(&trouble.until(it))
-            });
-            let since_end = match change.kind {
-                Submitted => end.map_or(0, |it| -trouble.until(it)),
-                _ => end.filter(|it| trouble.until(it) < 0).map_or(0, |it| -trouble.until(it)),
-            };
+            let since_end = end.map_or(0, |it| -trouble.until(it));
+            let acquittal = own.clone().find(|it| it.kind == Acquitted && is_during(it));
             let weight = match (trouble.until(change), since_end) {
                 (1.., _) => Weight::LaterChange,
                 _ if failure.is_some() => Weight::FailedVersion,
+                _ if acquittal.is_some() => Weight::LaterChange,
                 (_, ..=DRAINING) => Weight::ChangeAtTheStart,
                 (_, ..=AFTERMATH) => Weight::RecentChange,
                 _ => Weight::EarlierChange,
@@ -203,6 +201,7 @@ impl<'a> Causes<'a> {
             let what =
                 change.reason.as_ref().map_or("was stopped".into(), |it| format!("got {it},"));
             let fate = failure.map(|it| format!(", and that failed {}", trouble.when(it)));
+            let fate = fate.or(acquittal.map(|_| ", but the trouble went on without it".into()));
             (
                 weight,
                 blame,

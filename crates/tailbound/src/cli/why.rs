@@ -28,7 +28,7 @@ fn print_why(why: Why) {
         say(format!(
             "  {time}, for {seconds} s: of {requests} requests, {late} were late and {failed} failed"
         ));
-        say(format!("  likely cause: {}: {}", cause.kind.phrase(), cause.evidence));
+        say(format!("  likely cause ({}): {}", cause.kind.phrase(), cause.evidence));
     }
     if !why.findings.is_empty() {
         say(Text::styled(DIM, "\nNow"));

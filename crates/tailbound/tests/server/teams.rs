@@ -208,3 +208,25 @@ async fn a_teams_refusal_is_listed_however_many_another_team_has_had_since() {
     assert_eq!(pay.get("/v1/fleet").await["refusals"][0]["job"], "pay/huge");
     assert_eq!(admin.get("/v1/fleet").await["refusals"][9]["job"], "huge-0");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_team_is_told_the_name_of_a_job_that_it_calls_and_of_no_other() {
+    let cluster = hollow_cluster(1, 1).await;
+    let admin = Api::of(&cluster, "server-1");
+    let [pay, ads] = ["pay", "ads"].map(|team| issue(&admin, "ci", "deployer", team));
+    let (pay, ads) = (admin.token(&pay.await), admin.token(&ads.await));
+    let calling = |callee: &str| {
+        let promise = "p99 under 900 ms at 70 rps";
+        json!({"command": ["x"], "cpu": 0.1, "promise": promise, "calls": [callee]}).to_string()
+    };
+    ads.until(200, "PUT /v1/jobs/index", &calling("nothing")).await;
+    ads.until(200, "PUT /v1/jobs/search", &calling("index")).await;
+    let planned = pay.expect(200, "POST /v1/jobs/web/plan", &calling("ads/search")).await;
+    let [call] = &planned["calls"].as_array().unwrap()[..] else { panic!("{planned}") };
+    assert_eq!([&call["to"], &call["verdict"]], ["ads/search", "not_known"]);
+    assert!(call["promised_rate"].is_null());
+    pay.until(200, "PUT /v1/jobs/web", &calling("ads/search")).await;
+    let why = pay.get("/v1/jobs/web/why").await.to_string();
+    assert!(why.contains("it waits for ads/search") && !why.contains("ads/index"), "{why}");
+    assert!(why.contains("it waits for (another team's job)"), "{why}");
+}

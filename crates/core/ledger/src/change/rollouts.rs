@@ -40,8 +40,13 @@ pub enum RolloutChange {
     Score { job: JobId, version: u32, scores: Option<Arc<Scores>>, watch: Option<Arc<Watch>> },
     /// Marks `version` as failed, and leaves it running.
     Condemn { job: JobId, version: u32, failure: String },
-    /// Records how far the callers of `version` have been heard, or that this is over.
-    Hear { job: JobId, version: u32, hearing: Option<Arc<crate::Hearing>> },
+    /// Records how far the callers of `version` have been heard, or that this is over. An `acquittal` is for its events.
+    Hear {
+        job: JobId,
+        version: u32,
+        hearing: Option<Arc<crate::Hearing>>,
+        acquittal: Option<String>,
+    },
 }
 
 impl RolloutChange {
@@ -77,8 +82,8 @@ impl RolloutChange {
                 ledger.note_scores((*job, *version), scores.as_ref(), watch.as_ref())?;
             }
             Self::Condemn { job, version, failure } => ledger.condemn(*job, *version, failure)?,
-            Self::Hear { job, version, hearing } => {
-                ledger.note_hearing((*job, *version), hearing.as_ref())?;
+            Self::Hear { job, version, hearing, acquittal } => {
+                ledger.note_hearing((*job, *version), hearing.as_ref(), acquittal.as_deref())?;
             }
             Self::Compare { job, version, evidence } => {
                 ledger.note_evidence(*job, *version, evidence)?

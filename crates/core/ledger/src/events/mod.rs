@@ -160,6 +160,8 @@ kinds! {
     ProxySilent = "proxy_silent",
     /// It is heard again, or is no longer expected.
     ProxyCleared = "proxy_cleared",
+    /// A caller's trouble went on without the job's new version.
+    Acquitted = "acquitted",
 }
 
 impl Event {

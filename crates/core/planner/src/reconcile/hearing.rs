@@ -93,22 +93,24 @@ impl Planner {
         let tally = self.hearings.get_mut(&job.id).expect("just made");
         hearing.witnesses.retain(|it| survey.job_of(it).is_some());
         let (id, version, sides) = (job.id, job.current.version, Sides::of(survey, roster));
-        if hearing.inquiry.is_none() {
+        let finding = if hearing.inquiry.is_some() {
+            tally.inquire(survey, &mut self.rng, (job, &sides), &mut hearing)
+        } else {
             tally.listen(survey, (job, &sides), &mut hearing);
-        } else if let Some(failure) =
-            tally.inquire(survey, &mut self.rng, (roster, &sides), &mut hearing)
-        {
-            let change = match job.current.watch().since {
-                None => RolloutChange::Settle { job: id, version, failure: Some(failure) },
-                Some(_) => RolloutChange::FailWatch { job: id, version, failure },
-            };
-            return step(transaction, Change::Rollout(change));
-        }
+            None
+        };
         let hearing = Some(hearing).filter(|it| !it.witnesses.is_empty());
-        if hearing.as_ref() != job.hearing() {
-            let hearing = hearing.map(Arc::new);
-            step(transaction, Change::Rollout(RolloutChange::Hear { job: id, version, hearing }));
-        }
+        let change = match finding.transpose() {
+            Err(failure) if job.current.watch().since.is_none() => {
+                RolloutChange::Settle { job: id, version, failure: Some(failure) }
+            }
+            Err(failure) => RolloutChange::FailWatch { job: id, version, failure },
+            Ok(_) if hearing.as_ref() == job.hearing() => return,
+            Ok(acquittal) => {
+                RolloutChange::Hear { job: id, version, hearing: hearing.map(Arc::new), acquittal }
+            }
+        };
+        step(transaction, Change::Rollout(change));
     }
 }
 
@@ -150,24 +152,24 @@ impl Tally {
         hearing.inquiry = troubled.map(|witness| Inquiry { witness, opened: now, spell: None });
     }
 
-    /// Moves the inquiry on. Returns the evidence once the trouble is shown to follow the program.
+    /// Moves the inquiry on. Returns the evidence once that acquits the program, or as an error convicts it.
     fn inquire(
         &mut self,
         survey: &Survey,
         random: &mut SmallRng,
-        (roster, sides): (&Roster, &Sides),
+        (job, sides): (&Job, &Sides),
         hearing: &mut Hearing,
-    ) -> Option<String> {
-        let (job, now) = (roster.job, survey.ledger.stamp().steady);
+    ) -> Option<Result<String, String>> {
+        let now = survey.ledger.stamp().steady;
         let mut inquiry = hearing.inquiry.take()?;
         let witness = hearing.witnesses.iter_mut().find(|it| it.job == inquiry.witness)?;
         let caller = survey.job_of(witness)?;
         let showing = match &inquiry.spell {
-            _ if survey.has_changed_between(caller, job, hearing.first) => Showing::Independent,
+            _ if survey.has_changed_between(caller, job, hearing.first) => Showing::Untested,
             Some(spell) if sides.can_move_traffic(survey, job) && sides.have(&spell.serving) => {
                 self.count(survey, random, (caller, witness), (sides, spell))
             }
-            _ if survey.since(inquiry.opened) > PATIENCE => Showing::Independent,
+            _ if survey.since(inquiry.opened) > PATIENCE => Showing::Untested,
             None if sides.can_move_traffic(survey, job) && !is_contested(survey, job, caller) => {
                 Showing::SpellOver
             }
@@ -186,18 +188,22 @@ impl Tally {
             Showing::Follows([with, without]) => {
                 let name = survey.job_name(caller.id);
                 let figures = describe(&with, &without, "times when only the old version served");
-                return Some(format!(
+                return Some(Err(format!(
                     "it breaks the promise of {name}, which calls it. That came and went with its \
                      traffic four times: while it had a share, {figures}"
-                ));
+                )));
             }
-            Showing::Unclear | Showing::Independent => {
+            Showing::Unclear | Showing::Independent | Showing::Untested => {
                 let rest = FIRST_REST * 4u32.pow(witness.inquiries.into());
                 let rest = if showing == Showing::Unclear { 0 } else { rest.as_millis() as u64 };
                 (witness.inquiries, witness.rests_until) =
                     (witness.inquiries + 1, Steady(now.0 + rest));
                 self.marks.remove(&witness.job);
-                return None;
+                let (name, version) = (survey.job_name(caller.id), hearing.first);
+                let text = || {
+                    format!("the trouble of {name} went on while version {version} had no traffic")
+                };
+                return (showing == Showing::Independent).then(text).map(Ok);
             }
         }
         hearing.inquiry = Some(inquiry);
@@ -212,7 +218,7 @@ impl Tally {
         (caller, witness): (&Job, &Witness),
         (sides, spell): (&Sides, &Spell),
     ) -> Showing {
-        let Some(quantile) = quantile_of(caller) else { return Showing::Independent };
+        let Some(quantile) = quantile_of(caller) else { return Showing::Untested };
         if self.run.as_ref().is_none_or(|it| it.spell != *spell) {
             let before = self.run.take().filter(|it| it.spell.number + 1 == spell.number);
             let spells = match before {

@@ -79,7 +79,8 @@ impl<'a> Sides<'a> {
         let hosts = self.new_hosts();
         let half = usize::from(number / 2) % hosts.len().clamp(1, 2);
         let chosen = BTreeSet::from_iter(hosts.into_iter().skip(half).step_by(2));
-        let new = self.new.iter().filter(|it| number % 2 == 0 && chosen.contains(&it.host.id));
+        let new =
+            self.new.iter().filter(|it| number.is_multiple_of(2) && chosen.contains(&it.host.id));
         let mut serving = Vec::from_iter(new.chain(&self.old).map(|it| it.task.id));
         serving.sort_unstable();
         serving
@@ -97,8 +98,7 @@ impl<'a> Sides<'a> {
                 || seen.failing_for > 0
                 || is_alone && seen.late_for > 0
         };
-        !self.new.is_empty()
-            && !(is_alone && self.is_spread)
+        self.new_hosts().len() > usize::from(self.is_spread)
             && self.can_old_serve(job)
             && !self.all().any(is_in_trouble)
     }

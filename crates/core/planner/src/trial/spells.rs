@@ -29,6 +29,8 @@ pub(crate) enum Showing {
     Unclear,
     /// It goes on without the program.
     Independent,
+    /// The traffic could not be moved.
+    Untested,
 }
 
 /// A caller's requests in the spells of one inquiry.
@@ -97,11 +99,12 @@ impl Spells {
             let shares = |parity| side(parity).map(move |(_, it)| view(*it).missed_share());
             shares(0).fold(1.0, f64::min) > shares(1).fold(0.0, f64::max)
         });
+        let added = |it: Totals| it.missed_share() - self.baseline.missed_share();
         let needed = if number < LAST_SPELL { Case::Suspected } else { Case::Worse };
         match apart.any(|view| judge(&view(with), &view(without), self.quantile) >= needed) {
             true if number < LAST_SPELL => Showing::SpellOver,
             true => Showing::Follows([with, without]),
-            false if 2.0 * without.missed_share() >= with.missed_share() => Showing::Independent,
+            false if 2.0 * added(without) >= added(with) => Showing::Independent,
             false => Showing::Unclear,
         }
     }

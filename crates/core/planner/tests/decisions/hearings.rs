@@ -2,7 +2,7 @@
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_ledger::Rollout;
-use tailbound_planner::{Awaited, Fate, Request};
+use tailbound_planner::{Awaited, Blame, Causes, Fate, Request, Trouble};
 
 use crate::{
     trials::{answers, change_leader},
@@ -281,4 +281,19 @@ fn a_caller_adds_no_replicas_while_a_version_that_breaks_it_comes_and_goes() {
     }
     assert_runs(&world, "store", "old");
     assert_eq!(world.job("web").current.replicas, 2);
+}
+
+#[test]
+fn a_version_that_was_acquitted_is_not_named_as_the_cause() {
+    for (is_bad, expected) in [(true, Blame::DependencyDeploy), (false, Blame::NoneFound)] {
+        let mut world = chain(STORE);
+        world.run(60);
+        world.accept(&format!("store new; {STORE}"));
+        let start = world.ledger.stamp().wall.0 / 1000 + 1;
+        suffer(&mut world, 50, true, |it| if is_bad { share_of_new(it, "store") } else { 1.0 });
+        let job = world.job("web").name();
+        let trouble = Trouble { job, start, end: start + 48, rate: 100.0, is_mostly_late: false };
+        let (blame, text) = Causes::of(&world.ledger, &[trouble]).explain(&trouble);
+        assert_eq!(blame, expected, "{text}");
+    }
 }
