@@ -213,7 +213,7 @@ async fn a_teams_refusal_is_listed_however_many_another_team_has_had_since() {
 async fn a_team_is_told_the_name_of_a_job_that_it_calls_and_of_no_other() {
     let cluster = hollow_cluster(1, 1).await;
     let admin = Api::of(&cluster, "server-1");
-    let [pay, ads] = ["pay", "ads"].map(|team| issue(&admin, "ci", "deployer", team));
+    let [pay, ads] = ["pay", "ads"].map(|team| issue(&admin, team, "deployer", team));
     let (pay, ads) = (admin.token(&pay.await), admin.token(&ads.await));
     let calling = |callee: &str| {
         let promise = "p99 under 900 ms at 70 rps";
