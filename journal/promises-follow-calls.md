@@ -44,9 +44,21 @@ A dependency is not simply sized as if it had promised its callers' sum. Another
 
 ## On real processes
 
-A model ran these, once each.
+A model ran nginx in front of Flask under gunicorn, which called another team's Node.js catalog twice for each request. Each had two replicas, on three hosts that shared two CPUs of a busy machine, at 60 requests a second.
+There were two runs, before and after the last two changes above.
 
-@RUNS@
+| Step | First run | Second run |
+|---|---|---|
+| Calls counted for each request | 1 and 2 | 1 and 2 |
+| 5,000 a second at nginx | Refused: the catalog serves at most 2,450 | Refused: 2,509 |
+| p50 under 1 ms at Flask | Refused: the catalog takes 3.4 ms | Refused: 2.0 ms |
+| A good catalog | Rolled out in 16 s | 17 s |
+| A catalog that renames a field | Exit 4 after 46 s; 619 requests failed | 44 s; 623 |
+| Flask's replicas after that | **4** | 2 |
+| Flask fails by itself during a good deploy | Rolled out in 27 s, and **named as the cause** | 28 s; "none found" |
+| Flask promises 400 a second | The catalog grew to its 3 replicas | The same |
+
+So a bad version still costs its callers about as much as 10 s of full outage. A surge, a lost host and batch work were tried as causes only in seeded tests.
 
 ## Not done
 
