@@ -111,6 +111,9 @@ pub struct Job {
     /// See [`Job::last_runs`].
     #[serde(default)]
     pub(crate) last_runs: Option<Box<crate::LastRuns>>,
+    /// See [`Job::hearing`].
+    #[serde(default)]
+    pub(crate) hearing: Option<Arc<crate::Hearing>>,
 }
 
 /// One version of a job, with what has been learned about its size.

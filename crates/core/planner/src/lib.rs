@@ -15,8 +15,10 @@ mod callee;
 mod callers;
 mod canary;
 mod capacity;
+mod causes;
 mod census;
 mod deferred;
+mod chain;
 mod endpoints;
 mod health;
 mod listed;
@@ -37,7 +39,9 @@ pub use batch::Dispatcher;
 pub use callers::{CallerEvidence, names_spans};
 pub use canary::{CanaryState, CanaryVerdict};
 pub use capacity::{Capacity, Limit, Range};
+pub use causes::{Blame, Causes, Trouble};
 pub use census::Census;
+pub use chain::{Link, LinkVerdict};
 pub use endpoints::Silences;
 pub use measured::{Fleet, Survey};
 pub use outcome::{Awaited, CanaryStanding, Fate};
@@ -57,13 +61,15 @@ pub struct Planner {
     defers: bool,
     /// When it last looked at those that wait.
     reviewed: tailbound_model::Mono,
+    hearings: reconcile::Hearings,
+    fanouts: chain::Fanouts,
 }
 
 impl Planner {
     /// The same seed and inputs give the same decisions.
     pub fn new(seed: u64) -> Self {
-        let (agenda, habits, reviewed) = Default::default();
-        Self { rng: SmallRng::seed_from_u64(seed), agenda, habits, defers: true, reviewed }
+        let (agenda, habits, reviewed, hearings, fanouts) = Default::default();
+        Self { rng: SmallRng::seed_from_u64(seed), agenda, habits, defers: true, reviewed, hearings, fanouts }
     }
 }
 pub use listed::Listed;

@@ -27,7 +27,7 @@ const SHIFTED_AFTER: Duration = Duration::from_secs(2);
 pub(super) const NEW_RATE: f32 = 1.05;
 /// After growth a replica gets at most this share of what overwhelmed it. Traffic beyond the promise
 /// keeps the same slack when replicas go.
-const RELIEF: f32 = 0.8;
+pub(super) const RELIEF: f32 = 0.8;
 /// One step multiplies the serving replicas by at most this, since light traffic proves little.
 const LARGEST_STEP: f32 = 4.0;
 /// A service is calm while no more than one replica in this many is over target.
@@ -104,7 +104,7 @@ impl<'a> Survey<'a> {
     }
 
     /// The requests a second that proxies refuse as a surge, and that no host sees.
-    fn refused_rate(&self, job: &Job) -> f32 {
+    pub(super) fn refused_rate(&self, job: &Job) -> f32 {
         self.callers_of_job(job).map_or(0.0, |callers| callers.refused_rate as f32)
     }
 

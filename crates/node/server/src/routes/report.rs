@@ -3,6 +3,7 @@
 use std::{
     cmp::Reverse,
     sync::{Arc, LazyLock},
+    time::Duration,
 };
 
 use axum::{Extension, extract::State, response::Response};
@@ -20,6 +21,7 @@ use tailbound_planner::names_spans;
 use tailbound_sketch::{Bounds, Seen, Spending, Tally};
 
 use super::{
+    causes,
     history::{ask_earlier_release, read as read_history},
     latency::period,
     with_record,
@@ -65,6 +67,7 @@ pub async fn read(
     json_aside(move || {
         let _turn = turn;
         let mut promises = promises(&account, &ledger);
+        causes::explain(&ledger, promises.iter_mut().flat_map(|it| &mut it.incidents));
         for promise in promises.iter_mut().filter(|_| query.job.is_some()) {
             let (label, reason) = (promise.verdict().into(), promise.misses_in_words());
             promise.in_words = Some(Mark { label, reason: reason.unwrap_or_default() });
@@ -84,7 +87,7 @@ pub async fn read(
 
 pub async fn incidents(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { scope, deadline, .. }): Extension<Cleared>,
+    Extension(Cleared { ledger, scope, deadline, .. }): Extension<Cleared>,
     Query(query): Query<IncidentQuery>,
 ) -> ApiResult<Response> {
     let (turn, now) = (REPORTS.turn(&scope).await?, replica.hub.now().0 / 1000);
@@ -95,7 +98,9 @@ pub async fn incidents(
         };
         let spells = manifest.spells(hour_ago, wanted, files)?;
         let all = spells.iter().flat_map(|(named, spells)| incidents_in(&named.name, spells));
-        Ok(latest(all.collect(), hour_ago))
+        let (mut incidents, from) = latest(all.collect(), hour_ago);
+        causes::explain(&ledger, &mut incidents);
+        Ok((incidents, from))
     };
     let ((incidents, from), provisional) =
         read_history(&replica, (now, deadline, query.provisional), read).await?;
@@ -103,6 +108,16 @@ pub async fn incidents(
     drop(turn);
     let time = replica.hub.now().seconds();
     json_aside(move || Ok(IncidentList { time, incidents, complete_from, provisional })).await
+}
+
+/// The job's latest incident of the last hour, with its cause.
+pub fn latest_incident(replica: &Replica, ledger: &Ledger, job: &JobKey) -> Option<Incident> {
+    let hour_ago = (replica.hub.now().0 / 1000).saturating_sub(RECENT_SECONDS);
+    let read = |manifest: &Manifest, files: &_| manifest.spells(hour_ago, |name| name == job, files);
+    let own = replica.history.read_what_is_here(Duration::ZERO, read).ok()?;
+    let mut last = own.iter().flat_map(|(_, spells)| incidents_in(job, spells)).max_by_key(|it| it.end);
+    causes::explain(ledger, &mut last);
+    last
 }
 
 /// The last to end of `all` incidents `from` a second on, and the second from which none is left out.
@@ -123,6 +138,7 @@ fn incidents_in(job: &JobKey, spells: &[Spell]) -> Vec<Incident> {
         requests: spell.requests,
         late: spell.missed.saturating_sub(spell.failed),
         failed: spell.failed,
+        cause: None,
     };
     spells.iter().filter(|spell| spell.is_incident()).map(incident).collect()
 }
@@ -236,6 +252,7 @@ mod tests {
                 requests: 2,
                 late: 2,
                 failed: 0,
+                cause: None,
             };
             let (listed, from) = latest((100..100 + count).map(incident).collect(), 50);
             (listed.len(), from)
