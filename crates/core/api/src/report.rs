@@ -40,6 +40,9 @@ bodies! {
         pub promises: Vec<PromiseReport>,
         /// The whole cluster's batch work.
         pub batch: BatchReport,
+        /// Absent if the query names a job, or if the hosts' use in the period is not on record.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub savings: Option<crate::Savings>,
         /// Why the figures may be short or may fall. Only if the query allowed that.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub provisional: Option<String>,

@@ -101,6 +101,33 @@ pub enum StandIns {
 }
 
 impl Host {
+    /// One that joins `now`, with no budget yet.
+    pub(crate) fn new(id: HostId, hello: Arc<Hello>, now: Steady) -> Self {
+        Self {
+            id,
+            hello,
+            registered_index: 0,
+            registered: now,
+            standing: Standing::Present,
+            draining: false,
+            opened: now,
+            budget: Resources::default(),
+            committed: Resources::default(),
+            best_effort: Resources::default(),
+            rearranged: now,
+            tasks: BTreeMap::new(),
+            assignment_index: 0,
+            report_sequence: 0,
+            roll_call: 0,
+            strays: None,
+            health: None,
+            missed: None,
+            standby: BTreeMap::new(),
+            rewritten_index: 0,
+            written_off: Default::default(),
+        }
+    }
+
     /// Its name.
     pub fn name(&self) -> &HostName {
         &self.hello.host

@@ -13,6 +13,7 @@ mod assignment;
 mod audit;
 mod bouts;
 mod canary;
+mod cell_use;
 mod change;
 mod copy;
 mod credentials;
@@ -45,6 +46,7 @@ mod runs;
 mod scaling;
 mod specs;
 mod state;
+mod supposed;
 mod task;
 mod teams;
 mod ties;
@@ -61,6 +63,7 @@ mod words;
 pub use access::{Access, AccessChange, Revocation, Role, Token};
 pub use bouts::Bouts;
 pub use canary::{CanaryEvidence, CanaryStage, Comparison, Served};
+pub use cell_use::CellUse;
 pub use change::{
     BatchChange, Cause, Change, ClusterChange, Command, Declaration, Entry, Foreseen, Grant,
     HostChange, JobChange, RolloutChange, TaskRef, VolumeChange,
@@ -89,6 +92,7 @@ pub use replacement::{Outgoing, Reason, Replacement, Stage, Step};
 pub use runs::PastRun;
 pub use scaling::Scaling;
 pub use state::{Ledger, TaskCounts};
+pub use supposed::Supposed;
 pub use task::{Afterwards, Intent, Task, Trial};
 pub use teams::{Limits, Setting, Team, TeamChange, Teams};
 pub use ties::Ties;

@@ -96,6 +96,9 @@ pub struct Ledger {
     pub(crate) last_task_of_format_3: u64,
     #[serde(default)]
     pub(crate) timeline: tailbound_gate::Timeline,
+    /// Oldest first.
+    #[serde(default)]
+    pub(crate) cell_use: Arc<[crate::CellUse]>,
 }
 
 /// Tasks by state. The last two count from the cluster's start.

@@ -10,7 +10,7 @@ use tailbound_wire::CpuTime;
 
 use crate::{EventKind, HostId, Job, Ledger, Stamp, Standing, Task, Team, Topic};
 
-const MINUTE: u64 = 60_000;
+pub(crate) const MINUTE: u64 = 60_000;
 const HOUR: u64 = 60 * MINUTE;
 const DAY: u64 = 24 * HOUR;
 /// Past use fades with this time constant, which is a half-life of ten minutes.
@@ -21,6 +21,15 @@ const MAX_READINGS: usize = 2 * (61 + 49 + 63);
 /// A longer gap between two leaders' wall clocks is more likely a wrong clock than an outage.
 const LONGEST_OUTAGE: u64 = DAY;
 const GIB: f64 = (1_u64 << 30) as f64;
+
+/// The number of the minute, the hour or the day under which `at` is kept by `now`.
+pub(crate) fn period_of(at: UnixMillis, now: UnixMillis) -> u64 {
+    match now.0.saturating_sub(at.0) {
+        ..HOUR => at.0 / MINUTE,
+        age if age < 2 * DAY => at.0 / HOUR,
+        _ => at.0 / DAY,
+    }
+}
 
 /// One team's use of the cell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -95,16 +104,11 @@ impl Meter {
         if wall.0 / MINUTE == last.0.0 / MINUTE {
             return;
         }
-        let period = |at: UnixMillis| match wall.0.saturating_sub(at.0) {
-            ..HOUR => at.0 / MINUTE,
-            age if age < 2 * DAY => at.0 / HOUR,
-            _ => at.0 / DAY,
-        };
         // Readings from a clock that was ahead are dropped. Their use stays in the total.
         let mut all = Vec::from_iter(self.readings.iter().copied().chain([last]));
         all.retain(|(at, _)| *at < wall);
         all.push((wall, self.total));
-        let periods = all.chunk_by(|a, b| period(a.0) == period(b.0));
+        let periods = all.chunk_by(|a, b| period_of(a.0, wall) == period_of(b.0, wall));
         let ends = periods.flat_map(|it| it.first().into_iter().chain(it[1..].last()));
         let mut kept = Vec::from_iter(ends.copied());
         self.readings = Arc::new(kept.split_off(kept.len().saturating_sub(MAX_READINGS)));

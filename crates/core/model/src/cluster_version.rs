@@ -36,6 +36,8 @@ pub const ADDED: &[Added] = &[
     (2, "Release", "ran_badly"),
     (3, "ClusterChange", "Write"),
     (3, "Ledger", "timeline"),
+    (3, "ClusterChange", "NoteUse"),
+    (3, "Ledger", "cell_use"),
     (3, "Point", "total"),
     (3, "Point", "pressure"),
     (3, "Profile", "slowdown"),

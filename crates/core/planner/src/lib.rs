@@ -17,6 +17,7 @@ mod canary;
 mod capacity;
 mod census;
 mod endpoints;
+mod forecast;
 mod health;
 mod listed;
 mod measured;
@@ -25,6 +26,7 @@ mod overruns;
 mod placement;
 mod prepared;
 mod reconcile;
+mod savings;
 mod silence;
 mod tenure;
 mod trial;
@@ -37,10 +39,14 @@ pub use canary::{CanaryState, CanaryVerdict};
 pub use capacity::{Capacity, Limit, Range};
 pub use census::Census;
 pub use endpoints::Silences;
+pub use forecast::{
+    Basis, Bottleneck, Outlook, ServiceOutlook, Shortage, Traffic, Unanswered, WhatIf,
+};
 pub use measured::{Fleet, Survey};
 pub use outcome::{Awaited, CanaryStanding, Fate};
 pub use overruns::Overruns;
 pub use prepared::{Effort, Prepared};
+pub use savings::Pools;
 pub use tenure::Tenure;
 
 use rand::{SeedableRng, rngs::SmallRng};

@@ -48,6 +48,29 @@ export async function get(segments, query = {}) {
     : new Error(`The server cannot answer: ${message}.`);
 }
 
+const REMEMBERED_MS = 60_000;
+/** @type {{key: string, at: number, answer: Promise<unknown>} | undefined} */
+let last;
+
+/**
+ * As `get`, for an answer that is too dear to ask for at each refresh.
+ * @template T
+ * @param {string[]} segments
+ * @param {Record<string, string | number>} query
+ * @returns {Promise<T>}
+ */
+export function remembered(segments, query) {
+  const key = JSON.stringify([segments, query, sessionStorage.getItem("token"), sessionStorage.getItem("team")]);
+  if (last?.key !== key || Date.now() - last.at > REMEMBERED_MS) {
+    const answer = get(segments, query);
+    last = { key, at: Date.now(), answer };
+    answer.catch(() => {
+      if (last?.answer === answer) last = undefined;
+    });
+  }
+  return /** @type {Promise<T>} */ (last.answer);
+}
+
 /**
  * Every page of a list.
  * @template {"hosts" | "jobs"} K

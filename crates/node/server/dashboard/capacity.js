@@ -12,9 +12,9 @@ function summary({ rate: { low, high }, proven_rate, limit }) {
       : `It can be promised ${number(proven_rate)} requests a second, at which it has held.`;
   const isBeyond = low !== null && low > (proven_rate ?? 0);
   const sure = isBeyond ? `${proven} An estimate, which is not proven, is ${number(low)} or more.` : proven;
-  return high === null
+  return high === null || limit === null
     ? `${sure} No limit is known.`
-    : `${sure} Over ${number(high)} would be refused${limit ? `: ${limit}` : ""}.`;
+    : `${sure} Over ${number(high)} would be refused: ${limit}.`;
 }
 
 /** @type {(capacity: Capacity) => HTMLElement} */

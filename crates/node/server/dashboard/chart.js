@@ -1,7 +1,7 @@
 // The frame of a chart, and what is drawn in it.
 
 import { changed } from "./address.js";
-import { svg } from "./dom.js";
+import { legend, svg } from "./dom.js";
 import { tick } from "./format.js";
 
 const [LEFT, RIGHT, TOP, BOTTOM] = [66, 30, 16, 24];
@@ -41,6 +41,21 @@ export function timeAxis(from, to) {
 function shareOf({ low, high, log }, value) {
   const scale = log ? Math.log10 : Number;
   return (scale(Math.min(Math.max(value, low), high)) - scale(low)) / (scale(high) - scale(low));
+}
+
+/** One bar and its legend. Each part is an amount, a label and the kind of its key.
+ * @type {(name: string, parts: [number, string, string][], whole?: number) => Element[]} */
+export function stackedBar(name, parts, whole = parts.reduce((sum, [amount]) => sum + amount, 0)) {
+  const shown = parts.filter(([amount]) => amount > 0);
+  let filled = 0;
+  const boxes = shown.map(([amount, label, kind]) => {
+    const [x, width] = [filled, amount].map((part) => `${(100 * part) / whole}%`);
+    filled += amount;
+    const box = { class: `part key-${kind}`, x: x ?? 0, width: width ?? 0, height: "100%" };
+    return svg("rect", box, svg("title", {}, label));
+  });
+  const keys = legend(shown.map(([, label, kind]) => [label, kind]));
+  return shown.length > 0 ? [svg("svg", { class: "stack", role: "img", "aria-label": name }, ...boxes), keys] : [];
 }
 
 /** Where a drag began, which outlasts a refresh of the chart.

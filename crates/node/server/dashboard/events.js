@@ -55,6 +55,9 @@ export function breachSection({ incidents, complete_from, provisional }) {
         "Bad seconds": (incident) => number(incident.bad_windows),
         Late: (incident) => share(incident.late, incident.requests),
         Failed: (incident) => (incident.failed > 0 ? share(incident.failed, incident.requests) : "none seen"),
+        ...(incidents.some((incident) => incident.cause) && {
+          "Likely cause": (incident) => incident.cause?.evidence ?? "",
+        }),
       },
     ),
     ...(complete_from

@@ -1,6 +1,7 @@
 // One job: its requests now and over time, why it is as it is, its capacity, tasks, events and output.
 
 import { get, NotFound, PROVISIONAL } from "./api.js";
+import { callSection, likelyCause } from "./calls.js";
 import { capacitySection } from "./capacity.js";
 import { badge, caution, cautions, html, link, marks, note, section, table, tile } from "./dom.js";
 import { allEvents, breachSection, eventTable } from "./events.js";
@@ -29,7 +30,7 @@ export async function jobPage(name, query) {
   const findings = general.map(({ host, message }) =>
     html("p", { class: "faint" }, ...(host ? [link("host", host), ": "] : []), message),
   );
-  const explanation = section("Why", html("p", {}, why.summary), ...findings);
+  const explanation = section("Why", html("p", {}, why.summary), ...likelyCause(why), ...findings);
   const events = section(
     "Events",
     eventTable("events", why.events.toReversed(), "None are kept."),
@@ -68,6 +69,7 @@ export async function jobPage(name, query) {
     ...rolloutSection(job),
     ...(latency ? [latency] : []),
     explanation,
+    ...callSection(job),
     ...rest,
     versions,
     section("Tasks", ...taskTable(job)),

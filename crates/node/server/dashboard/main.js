@@ -4,11 +4,13 @@ import { changed, here } from "./address.js";
 import { Forbidden, get, NotFound, setToken, Unauthorized } from "./api.js";
 import { caution, html, note, section } from "./dom.js";
 import { eventsPage } from "./events.js";
+import { forecastPage } from "./forecast.js";
 import { drawn, failed, loading, rememberServers } from "./freshness.js";
 import { hostPage } from "./host.js";
 import { jobPage } from "./job.js";
 import { morph } from "./morph.js";
 import { overviewPage } from "./overview.js";
+import { savingsPage } from "./savings.js";
 import { offerTeams, withdrawTeams } from "./team.js";
 
 const REFRESH_MS = 3000;
@@ -27,6 +29,8 @@ async function page(cluster) {
   const [, kind, name] = pathname.replace(/%2F/i, "/").match(/^\/(job|host)\/((?:\w[\w.-]*\/)?\w[\w.-]*)\/?$/) ?? [];
   if (name) return kind === "job" ? jobPage(name, searchParams) : hostPage(name);
   if (pathname === "/events") return eventsPage(searchParams);
+  if (pathname === "/forecast") return forecastPage(searchParams);
+  if (pathname === "/savings") return savingsPage(searchParams);
   if (pathname === "/") return overviewPage(searchParams, cluster);
   throw new NotFound("There is no such page.");
 }

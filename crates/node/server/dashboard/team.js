@@ -32,7 +32,7 @@ export function withdrawTeams() {
 }
 
 /** @type {(held: number, limit: number | null, show?: (value: number) => string) => string} */
-const against = (held, limit, show = number) => show(held) + (limit === null ? "" : ` of ${show(limit)}`);
+export const against = (held, limit, show = number) => show(held) + (limit === null ? "" : ` of ${show(limit)}`);
 
 /** That of the `only` team in view, or of all. A cluster that has no teams of its own gets none.
  * @type {(only: string | undefined) => Promise<HTMLElement[]>} */

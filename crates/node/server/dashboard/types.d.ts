@@ -24,6 +24,7 @@ type Incident = {
   requests: number;
   late: number;
   failed: number;
+  cause?: { evidence: string };
 };
 type IncidentList = { time: number; incidents: Incident[]; complete_from?: number; provisional?: string };
 type Misses = { least: number; most: number };
@@ -149,6 +150,7 @@ type Job = JobSummary & {
   rollout: { version: number; state: string; reason: string | null; canary?: Canary } | null;
   promotion?: ClusterEvent;
   spec: { schedule?: string; expose?: Exposure | Exposure[] };
+  calls?: Call[];
   tasks: Task[];
   next?: string;
 };
@@ -190,7 +192,19 @@ type RouteList = {
   routes: Route[];
   rate_seconds?: number;
 };
-type Why = { summary: string; findings: { host: string | null; message: string }[]; events: ClusterEvent[] };
+type Why = {
+  summary: string;
+  findings: { host: string | null; message: string }[];
+  events: ClusterEvent[];
+  incident?: Incident;
+};
+type Call = {
+  to: string;
+  all_callers_rate?: number | null;
+  promised_rate?: number | null;
+  verdict: string;
+  message: string;
+};
 type Logs = { logs: { task: number; text: string; error?: string }[]; more_tasks: boolean };
 
 type TargetCount = { quantile: number; target_ms: number; measured_ms: number | null; missed: number };
@@ -217,4 +231,59 @@ type Capacity = {
   target_ms: number | null;
   points: { rate: number; tail_ms: number; held: boolean; origin: string }[];
   curve: { rate: number; low_ms: number | null; high_ms: number | null }[];
+};
+
+type Basis = "proven" | "per_replica" | "estimated" | "declared";
+type ServiceForecast = {
+  job: string;
+  times: number;
+  rate: number | null;
+  follows: string | null;
+  replicas_now: number;
+  replicas: number;
+  cpu_now: number;
+  cpu: number;
+  basis: Basis;
+};
+type Forecast = {
+  time: number;
+  summary: string;
+  hosts: number;
+  hosts_gone: number;
+  hosts_needed: number;
+  hosts_to_add: number;
+  add: { count: number; like: string; size: Amount }[];
+  spare: string[];
+  capacity: Amount;
+  reserved: Amount;
+  bottlenecks: { kind: string; reason: string }[];
+  evidence: { basis: Basis; cpu: number }[];
+  services: ServiceForecast[];
+};
+
+type TeamShare = {
+  team: string;
+  reserved: Amount;
+  cpu_quota: number | null;
+  memory_quota: number | null;
+  best_effort_cpu: number;
+};
+type Savings = {
+  from: number;
+  to: number;
+  busy: number;
+  busy_without_batch: number;
+  hosts: number;
+  service_pool_hosts: number;
+  batch_pool_hosts: number;
+  hosts_saved: number;
+  promises_missed: number;
+  summary: string;
+  steps: { start: number; seconds: number; busy: number; busy_without_batch: number }[];
+  teams: TeamShare[];
+};
+type CellReport = {
+  batch: { finished_tasks: number; finished_core_hours: number; lost_core_hours: number };
+  savings?: Savings;
+  provisional?: string;
 };

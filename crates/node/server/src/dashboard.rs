@@ -35,6 +35,9 @@ pub fn router() -> Router {
         "/ui/routes.js" "routes.js" "text/javascript",
         "/ui/versions.js" "versions.js" "text/javascript",
         "/ui/team.js" "team.js" "text/javascript",
+        "/ui/calls.js" "calls.js" "text/javascript",
+        "/ui/forecast.js" "forecast.js" "text/javascript",
+        "/ui/savings.js" "savings.js" "text/javascript",
         "/ui/host.js" "host.js" "text/javascript",
     ];
     files.into_iter().fold(Router::new(), |router, (path, kind, text)| {

@@ -7,14 +7,13 @@ use super::Reading;
 use crate::{
     failure::Outcome,
     terminal::{
-        BAD, BOLD, DIM, GOOD, Text, say,
-        words::{counted, grouped, millis},
+        BOLD, DIM, Text, say,
+        words::{counted, grouped},
     },
 };
 
-/// The chart's rows, of which this many are within the target.
-const ROWS: usize = 12;
-const TARGET_ROW: usize = 8;
+/// A high end of over this many times the low end supports no decision, and is left out.
+const WIDEST: f64 = 2.0;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -57,24 +56,23 @@ fn print(capacity: Capacity) {
             None => "no rate is proven yet: send it traffic, or give it a `load_test`".into(),
         },
     );
-    let estimate = match (rate.low, rate.high) {
-        (Some(low), Some(high)) => format!("{} to {} requests a second", whole(low), whole(high)),
-        (Some(low), None) => format!("{} requests a second, or more", whole(low)),
-        (None, Some(high)) => format!("under {} requests a second, if any", whole(high)),
-        (None, None) => return,
-    };
-    fact("Estimate", format!("{estimate}, {with}; not proven"));
-    let unknown = "not known yet; more traffic, or a `load_test`, narrows the range";
-    fact("Limit", capacity.limit.as_deref().unwrap_or(unknown).into());
-    if let Some(ReplicasNeeded { rate, least, enough: Some(enough) }) = capacity.needed {
-        let fewer = least.filter(|least| *least < enough).map(|it| format!(", and {it} may do"));
-        let count = counted(enough, "replica");
+    let is_narrow = rate.low.zip(rate.high).is_some_and(|(low, high)| high <= WIDEST * low);
+    if let Some(low) = rate.low.filter(|low| is_narrow || Some(*low) > *proven_rate) {
+        let range = match rate.high.filter(|_| is_narrow) {
+            Some(high) => format!("{} to {}", whole(low), whole(high)),
+            None => format!("at least {}", whole(low)),
+        };
+        fact("Estimate", format!("{range} requests a second, {with}; not proven"));
+    }
+    if rate.low.or(rate.high).is_some() {
+        let unknown = "not known yet; more traffic, or a `load_test`, finds it";
+        fact("Limit", capacity.limit.as_deref().unwrap_or(unknown).into());
+    }
+    if let Some(ReplicasNeeded { rate, enough: Some(enough), .. }) = capacity.needed {
         let is_proven = enough >= *replicas && proven_rate.is_some_and(|it| it >= rate as f64);
         let about = if is_proven { "" } else { "an estimated " };
-        fact(
-            "Replicas",
-            format!("{about}{count} for {} a second{}", grouped(rate), fewer.unwrap_or_default()),
-        );
+        let count = counted(enough, "replica");
+        fact("Replicas", format!("{about}{count} for {} a second", grouped(rate)));
     }
     if let Some(share) = capacity.slowdown {
         let percent = share * 100.0;
@@ -86,43 +84,4 @@ fn print(capacity: Capacity) {
     if let Some(widening) = &capacity.widening {
         fact("To gain", widening.clone());
     }
-    chart(&capacity).into_iter().for_each(say);
-}
-
-/// The tail against the rate: the model as a band, under what was measured.
-fn chart(Capacity { curve, points, target_ms, .. }: &Capacity) -> Vec<Text> {
-    let (Some(top), Some(target)) = (curve.last().map(|point| point.rate), *target_ms) else {
-        return Vec::new();
-    };
-    let row_of = |ms: f64| ((ms / target * TARGET_ROW as f64).ceil() as usize).max(1);
-    let column_of =
-        |rate: f64| ((rate / top * curve.len() as f64).round() as usize).clamp(1, curve.len());
-    let mut lines = vec![Text::default()];
-    for row in (1..=ROWS).rev() {
-        let label = (row % 4 == 0).then(|| millis(target * row as f64 / TARGET_ROW as f64));
-        let mut line = Text::styled(DIM, format!("{:>9} |", label.unwrap_or_default()));
-        for (column, model) in (1..).zip(curve) {
-            let own = points.iter().filter(|point| point.origin.tells_tail());
-            let mut here = own
-                .filter(|it| (column_of(it.rate), row_of(it.tail_ms).min(ROWS)) == (column, row));
-            let [low, high] = [model.low_ms, model.high_ms].map(|it| it.map_or(usize::MAX, row_of));
-            line = line.then(match here.next() {
-                Some(point) if point.held => Text::styled(GOOD, "o"),
-                Some(_) => Text::styled(BAD, "x"),
-                None if (low..=high).contains(&row) => "#".into(),
-                None => Text::styled(DIM, if row == TARGET_ROW { "-" } else { " " }),
-            });
-        }
-        lines.push(line.then(Text::styled(DIM, if row == TARGET_ROW { " target" } else { "" })));
-    }
-    let half = curve.len() / 2;
-    lines.extend(
-        [
-            format!("{:>9} +{}", "", "-".repeat(curve.len())),
-            format!("{:>11}{:>half$}{:>half$} requests a second", 0, whole(top / 2.0), whole(top)),
-            format!("{:>11}o held   x missed   # where the tail may be", ""),
-        ]
-        .map(|line| Text::styled(DIM, line)),
-    );
-    lines
 }

@@ -7,6 +7,7 @@ mod changes;
 mod events;
 pub mod exec;
 mod follow;
+mod forecast;
 mod history;
 mod hosts;
 mod logs;
@@ -15,6 +16,7 @@ mod plan;
 mod report;
 mod routes;
 mod runs;
+mod savings;
 mod secrets;
 pub mod servers;
 mod session;
@@ -76,6 +78,8 @@ pub enum Command {
     },
     /// Show the rate that a service can be promised, and the replicas for any other
     Capacity(capacity::Options),
+    /// Count the hosts to add or spare, if traffic changes or hosts are lost
+    Forecast(forecast::Options),
     /// Print the output of a job's tasks
     Logs(logs::Logs),
     /// Print the cluster's history
@@ -89,7 +93,7 @@ pub enum Command {
     },
     /// Show a service's rate, latency and misses by route
     Routes(routes::Options),
-    /// Show whether each promise was kept, and what batch work was finished
+    /// Show whether each promise was kept, what batch work was finished, and the hosts saved
     Report(report::Report),
     /// Stop a job
     Stop {
@@ -224,6 +228,7 @@ pub async fn run(command: Command) -> Outcome {
         Command::Status(command) => command.run().await,
         Command::Why { job, host, reading } => why::run(&reading.connect()?, &job, host).await,
         Command::Capacity(command) => command.run().await,
+        Command::Forecast(command) => command.run().await,
         Command::Logs(command) => command.run().await,
         Command::Events(command) => command.run().await,
         Command::Top { job, reading } => top::run(&reading.connect()?, job).await,

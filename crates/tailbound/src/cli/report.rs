@@ -74,6 +74,7 @@ impl Report {
             print_callers(&report.promises);
             print_incidents(&report.promises, shown);
             print_batch(report.batch);
+            report.savings.iter().for_each(super::savings::print);
         });
         Ok(())
     }

@@ -10,6 +10,7 @@ mod copied_host;
 mod coverage;
 mod epochs;
 mod failover;
+mod forecasts;
 mod formation;
 mod freshness;
 mod held;

@@ -7,12 +7,12 @@ use reqwest::{Method, RequestBuilder, header::IF_MATCH};
 use serde::de::DeserializeOwned;
 use tailbound_api::{
     Applied, Capacity, CapacityQuery, Cluster, Committed, Endpoints, EventList, EventQuery, Exec,
-    ExecInput, ExecOutput, ExecRead, ExecTaken, Fleet, Health, Host, HostList, HostUsage,
-    IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery, Logs, NewExec,
-    NewJoinToken, NewRevocation, NewSecret, NewToken, PageQuery, Plan, Plans, Report, ReportQuery,
-    RollbackQuery, RunQuery, Scale, SecretList, TaskQuery, TeamList, TeamSettings, TokenList,
-    UsageQuery, UsageReport, VolumeAbandonment, VolumeList, VolumeMove, VolumeQuery, VolumeRemoval,
-    VolumeResumption, WatchQuery, Why, WhyQuery, Window,
+    ExecInput, ExecOutput, ExecRead, ExecTaken, Fleet, Forecast, ForecastQuery, Health, Host,
+    HostList, HostUsage, IssuedToken, Job, JobList, JobSummary, Latency, LatencyQuery, LogQuery,
+    Logs, NewExec, NewJoinToken, NewRevocation, NewSecret, NewToken, PageQuery, Plan, Plans,
+    Report, ReportQuery, RollbackQuery, RunQuery, Scale, SecretList, TaskQuery, TeamList,
+    TeamSettings, TokenList, UsageQuery, UsageReport, VolumeAbandonment, VolumeList, VolumeMove,
+    VolumeQuery, VolumeRemoval, VolumeResumption, WatchQuery, Why, WhyQuery, Window,
 };
 use tailbound_model::{JobKey, JobSpec, Secret};
 
@@ -157,6 +157,12 @@ impl Client {
     /// The rate that a service can be promised.
     pub async fn capacity(&self, job: &str, query: CapacityQuery) -> Result<Capacity, Error> {
         self.get(&["jobs", job, "capacity"], &query).await
+    }
+
+    /// The hosts that the services would need.
+    pub async fn forecast(&self, query: ForecastQuery) -> Result<Forecast, Error> {
+        let complete = |request: RequestBuilder| request.timeout(REPORT_TIMEOUT).query(&query);
+        self.read(Method::GET, &["forecast"], complete).await
     }
 
     /// A service's merged latency, oldest window first.

@@ -66,7 +66,7 @@ impl Ledger {
     }
 
     /// Reserves `count` consecutive task ids and returns the first.
-    pub(super) fn new_task_ids(&mut self, count: u32) -> TaskId {
+    pub(crate) fn new_task_ids(&mut self, count: u32) -> TaskId {
         let first = TaskId(self.last_task + 1);
         self.last_task += u64::from(count);
         first

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tailbound_model::{Resources, TaskId, TaskState};
+use tailbound_model::{TaskId, TaskState};
 use tailbound_wire::{Alive, Hello, Phase, TaskStatus};
 
 use crate::{
@@ -78,29 +78,7 @@ impl Ledger {
         }
         self.host_ids.insert(hello.host.clone(), id);
         self.assignment_order.insert((0, id));
-        self.hosts.push_back(Arc::new(Host {
-            id,
-            hello: hello.clone(),
-            registered_index: 0,
-            registered: self.stamp.steady,
-            standing: Standing::Present,
-            draining: false,
-            opened: self.stamp.steady,
-            budget: Resources::default(),
-            committed: Resources::default(),
-            best_effort: Resources::default(),
-            rearranged: self.stamp.steady,
-            tasks: BTreeMap::new(),
-            assignment_index: 0,
-            report_sequence: 0,
-            roll_call: 0,
-            strays: None,
-            health: None,
-            missed: None,
-            standby: BTreeMap::new(),
-            rewritten_index: 0,
-            written_off: Default::default(),
-        }));
+        self.hosts.push_back(Arc::new(Host::new(id, hello.clone(), self.stamp.steady)));
         Ok(id)
     }
 

@@ -206,7 +206,7 @@ impl Ledger {
     }
 
     /// A task of the job's present version that holds no budget.
-    pub(super) fn new_task(&self, id: TaskId, job: JobId, index: u32, host: HostId) -> Task {
+    pub(crate) fn new_task(&self, id: TaskId, job: JobId, index: u32, host: HostId) -> Task {
         let job = &self.jobs[&job];
         let release = job.release_at(index);
         Task {

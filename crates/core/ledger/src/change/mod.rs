@@ -77,6 +77,8 @@ pub enum ClusterChange {
     Raise(u32),
     /// This entry and the next come from the server process that drew this number.
     Write(u64),
+    /// Adds the latest seconds to the record of how busy the hosts were.
+    NoteUse(Box<crate::CellUse>),
 }
 
 /// The job and the tasks that a change names by id.
@@ -115,6 +117,10 @@ impl Ledger {
             }
             Change::Cluster(ClusterChange::Write(writer)) => {
                 self.timeline.begin(*writer, self.version.index);
+                Ok(())
+            }
+            Change::Cluster(ClusterChange::NoteUse(used)) => {
+                self.note_cell_use(**used);
                 Ok(())
             }
             Change::Team(change) => Ok(self.change_team(change)?),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tailbound_ledger::{Host, HostId, Job, Ledger, Release, Standing, Task};
 use tailbound_model::{JobSpec, Millicores, Promise, Resources};
 
-use super::Model;
+use super::{Model, Range, queue::largest};
 use crate::Survey;
 
 /// A reservation is sized to be this full at the promised rate. The rest is for the drift of its cost.
@@ -41,6 +41,12 @@ impl Losses {
     pub(crate) fn spread(replicas: u32, hosts: u32) -> Self {
         let most = if replicas >= REDUNDANT && hosts > 1 { replicas.div_ceil(hosts) } else { 0 };
         Self { most, fullest: None }
+    }
+
+    /// The fewest replicas on `hosts`, and no fewer than `least`, of which a lost host leaves `needed`.
+    pub(crate) fn fewest(needed: u32, least: u32, hosts: u32) -> u32 {
+        let is_enough = |count: &u32| Self::spread(*count, hosts).survivors(*count) >= needed;
+        (needed.max(least)..).find(is_enough).expect("half of any number is left")
     }
 
     /// Where the job's replicas are now. A place that has none on a present host is lost already.
@@ -98,6 +104,23 @@ impl<'a> Model<'a> {
     /// The model of `release`, if anything is known of it.
     pub(crate) fn of(release: &'a Release) -> Option<Self> {
         Some(Self::new(release.profile.as_ref()?, release.spec.template.promise.as_ref()?))
+    }
+}
+
+impl Model<'_> {
+    /// The most that a replica on `cores` can be given: what is safe, or its present `duty` unless that is ruled out.
+    pub(crate) fn most_to_give(self, duty: f32, cores: f32) -> f32 {
+        let Range { low, high } = self.rate(cores);
+        let safe = low.max(self.nearly_seen(cores)).min(high);
+        let each = if duty <= high {
+            safe.max(duty)
+        } else if safe > 0.0 {
+            safe
+        } else {
+            high / 2.0
+        };
+        let fits = |rate| self.cores(rate).is_none_or(|it| it.high <= FULLNESS * cores);
+        Some(largest(each, fits)).filter(|it| *it > 0.0).unwrap_or(duty)
     }
 }
 
@@ -160,6 +183,6 @@ impl<'a> Survey<'a> {
         let needed = (rate / each).ceil().max(1.0);
         let needed = (needed < 1e6).then_some(needed as u32)?;
         let hosts = self.hosts_for(spec, needed + REDUNDANT, Host::is_open);
-        (needed..).find(|count| Losses::spread(*count, hosts).survivors(*count) >= needed)
+        Some(Losses::fewest(needed, 0, hosts))
     }
 }

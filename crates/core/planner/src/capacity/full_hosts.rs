@@ -38,6 +38,11 @@ pub(crate) struct OnFullHosts<'a> {
 }
 
 impl OnFullHosts<'_> {
+    /// With `factor` times the traffic.
+    pub(crate) fn times(self, factor: f32) -> Self {
+        Self { rate: self.rate * factor, ..self }
+    }
+
     /// As a share of its target.
     fn tail(self, replicas: u32) -> f32 {
         self.unqueued + self.model.wait(self.queue, self.rate / replicas as f32)

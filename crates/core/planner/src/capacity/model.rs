@@ -220,7 +220,7 @@ impl<'a> Model<'a> {
     }
 
     /// The highest promised rate that its traffic has come near enough to.
-    pub(super) fn nearly_seen(self, cores: f32) -> f32 {
+    pub(crate) fn nearly_seen(self, cores: f32) -> f32 {
         let seen = self.proof(cores).filter(|point| point.origin == Origin::Traffic);
         seen.map_or(0.0, |point| point.rate / MARGIN)
     }

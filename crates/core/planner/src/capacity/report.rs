@@ -119,7 +119,7 @@ impl<'a> Survey<'a> {
     }
 
     /// Whether the requests that it was seen to serve in time may have been errors.
-    fn may_fail_unseen(&self, job: &'a Job) -> bool {
+    pub(crate) fn may_fail_unseen(&self, job: &'a Job) -> bool {
         self.replicas(job).iter().any(|it| it.doubt().is_some_and(Doubt::hides_errors))
     }
 

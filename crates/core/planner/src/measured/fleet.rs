@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tailbound_ledger::Ledger;
-use tailbound_model::{HostName, JobId, Mono, Secret, TaskId, UnixMillis};
-use tailbound_wire::{Digest, Resident};
+use tailbound_ledger::{Host, Ledger};
+use tailbound_model::{HostName, JobId, Mono, Secret, TaskId, UnixMillis, Version};
+use tailbound_wire::{Digest, Resident, Tail};
 
 use super::{by_host::ByHost, calls::CallMap, usage::Usage, witnesses::Witnesses};
 use crate::{batch::caps_all_cpu, callers::CallReports, placement::Spikes};
@@ -159,6 +159,44 @@ impl Fleet {
         self.hosts.retain(|name, view| {
             now.since(view.not_before) < UNREGISTERED || ledger.host_named(name.as_str()).is_some()
         });
+    }
+
+    /// Takes `host` to be idle and in time under `version`. Of what was measured on a host `like` it, only
+    /// the link, the size of replies and the router's CPU are kept.
+    pub(crate) fn suppose_calm(
+        &mut self,
+        host: &Host,
+        version: Version,
+        like: Option<&HostView>,
+        now: Mono,
+    ) {
+        let (mut digest, mut usage) =
+            (Digest::idle(host.name().clone(), host.hello.incarnation, version), Vec::new());
+        if let Some(like) = like {
+            (digest.link_rate, digest.router_cpu) = (like.digest.link_rate, like.digest.router_cpu);
+            for (resident, mut used) in
+                like.residents().filter(|_| like.digest.link_rate.is_some()).map(|it| (it.0, *it.1))
+            {
+                digest.residents.push(Resident {
+                    tail: Tail::Idle,
+                    waits_for_disk: false,
+                    ..resident.clone()
+                });
+                used.recent.cores = 0.0;
+                usage.push(used);
+            }
+        }
+        let view = HostView {
+            outages: crate::health::Outages::after(None, &digest, now, now),
+            digest: digest.into(),
+            not_before: now,
+            usage,
+            past_spikes: Vec::new(),
+            loads: Vec::new(),
+            foreign_cores: 0.0,
+            batch_cap: None,
+        };
+        self.hosts.insert(host.name().clone(), view.into());
     }
 
     pub(crate) fn view(&self, host: &HostName) -> Option<&HostView> {

@@ -23,21 +23,31 @@ impl<'a> Survey<'a> {
         job: &Job,
     ) -> Result<u32, Miss<'a>> {
         let Some(link) = view.digest.link_rate.map(|rate| rate as f32) else { return Ok(u32::MAX) };
-        let staying =
-            host.tasks.values().filter(|task| task.class.is_committed() && !task.is_stopping());
-        let taken: f32 = staying
-            .filter_map(|task| {
-                let owner = self.ledger.job(task.job)?;
-                let own = view.resident(task.id).and_then(|(_, usage)| usage.reply_bytes());
-                self.sent(view, owner, owner.template_of(task), own)
-            })
-            .sum();
+        let taken = self.link_taken(host, view);
         let need = self.sent(view, job, &job.spec().template, None).unwrap_or(0.0);
         let free = LINK_USE * link - taken;
         if need > free {
             return Err(Miss::Link { link, taken, need });
         }
         Ok(if need > 0.0 { (free / need) as u32 } else { u32::MAX })
+    }
+
+    /// Whether its services send more at their promised rates than its link may carry.
+    pub(crate) fn is_link_overfull(&self, host: &Host) -> bool {
+        let link = self.view(host).and_then(|view| Some((view, view.digest.link_rate? as f32)));
+        link.is_some_and(|(view, link)| self.link_taken(host, view) > LINK_USE * link)
+    }
+
+    fn link_taken(&self, host: &Host, view: &HostView) -> f32 {
+        let staying =
+            host.tasks.values().filter(|task| task.class.is_committed() && !task.is_stopping());
+        staying
+            .filter_map(|task| {
+                let owner = self.ledger.job(task.job)?;
+                let own = view.resident(task.id).and_then(|(_, usage)| usage.reply_bytes());
+                self.sent(view, owner, owner.template_of(task), own)
+            })
+            .sum()
     }
 
     /// The bytes a second that a replica sends at its promised rate, going by `own` replies, else by

@@ -16,5 +16,5 @@ pub(crate) use control::grant_control;
 pub(crate) use excess::is_excess;
 pub(crate) use fit::{USE_TOLERANCE, Urgency, fixed_ports};
 pub(crate) use neighbours::Spikes;
-pub(crate) use staff::{Opening, grant_on, grant_openings, staff_version};
+pub(crate) use staff::{Opening, SURGE_DIVISOR, grant_on, grant_openings, staff_version};
 pub(crate) use walk::{eligible_hosts, shuffled};

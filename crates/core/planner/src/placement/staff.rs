@@ -14,7 +14,7 @@ use super::{
 use crate::Survey;
 
 /// A new version starts one replica in this many beside the old ones.
-const SURGE_DIVISOR: usize = 4;
+pub(crate) const SURGE_DIVISOR: usize = 4;
 
 /// A place in a job that needs a replica.
 #[derive(Clone, Debug)]

@@ -14,6 +14,7 @@ mod crowding;
 mod dependencies;
 mod deploys;
 mod evidence;
+mod forecasts;
 mod full_hosts;
 mod harm;
 mod health;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod batch;
+mod cell_use;
 mod prepare;
 mod reconciler;
 mod submission;
@@ -44,6 +45,7 @@ pub fn spawn(
     let (batch, feeder) = batch::loops(replica.clone(), requests);
     parts.spawn_blocking(|| run_giving_way(feeder));
     parts.spawn_blocking(|| run_giving_way(batch));
+    parts.spawn(cell_use::run(replica.clone()));
     parts.spawn(upgrade::run(replica.clone()));
 }
 

@@ -10,6 +10,7 @@ mod discovery;
 mod enrolment;
 mod events;
 mod exec;
+mod forecast;
 mod gateways;
 mod history;
 mod hosts;
@@ -21,6 +22,7 @@ mod logs;
 mod outcome;
 mod plans;
 mod report;
+mod savings;
 mod teams;
 pub mod versions;
 mod volumes;
@@ -215,6 +217,11 @@ fn fleet() -> Vec<Route> {
             .for_teams()
             .summary("Summarise promises, hosts, harvest and refusals")
             .answer::<api::Fleet>(),
+        Route::new("GET /v1/forecast", Read(Reader), forecast::read)
+            .for_teams()
+            .summary("Count the hosts that services would need with other traffic or fewer hosts")
+            .query::<api::ForecastQuery>()
+            .answer::<api::Forecast>(),
         Route::new("GET /v1/report", Read(Reader), report::read)
             .for_teams()
             .summary("Add up promises kept and batch work finished over a period")

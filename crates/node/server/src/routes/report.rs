@@ -65,15 +65,18 @@ pub async fn read(
             let (label, reason) = (promise.verdict().into(), promise.misses_in_words());
             promise.in_words = Some(Mark { label, reason: reason.unwrap_or_default() });
         }
-        if let Some(name) = query.job.filter(|_| promises.is_empty())
-            && with_record(ledger, &name).job_named(name.as_str()).is_none()
+        if let Some(name) = query.job.clone().filter(|_| promises.is_empty())
+            && with_record(ledger.clone(), &name).job_named(name.as_str()).is_none()
         {
             return Err(Refusal::UnknownJob(name).into());
         }
         let budget = |promise: &PromiseReport| promise.error_budget_left.unwrap_or(f64::MAX);
         promises.sort_by(|a, b| budget(a).total_cmp(&budget(b)).then_with(|| a.job.cmp(&b.job)));
         let (from, to) = (account.seconds.start, account.seconds.end);
-        Ok(Report { from, to, promises, batch: batch(account.attempts), provisional })
+        let batch = batch(account.attempts);
+        let report = Report { from, to, promises, batch, savings: None, provisional };
+        let savings = query.job.is_none().then(|| super::savings::of(&ledger, &report)).flatten();
+        Ok(Report { savings, ..report })
     })
     .await
 }

@@ -2,6 +2,7 @@
 
 mod browser;
 mod debugging;
+mod planning;
 mod truth;
 
 use browser::Browser;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod failover;
+mod forecasts;
 mod operations;
 mod routes;
 mod snapshots;
@@ -59,6 +60,9 @@ pub struct Args {
     /// How many of the largest services those restart at once
     #[arg(long, default_value_t = 1, requires = "operations")]
     deploys: usize,
+    /// Only time forecasts, and admissions at `--rate` beside them and alone
+    #[arg(long)]
+    forecasts: bool,
 }
 
 pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
@@ -71,6 +75,10 @@ pub(super) async fn run(args: Args, findings: &Findings) -> Result<()> {
         Admissions::new(cluster.target(), args.clients, fleet.size.random(2), findings)?;
     let (client, mut meter) = (cluster.client().clone(), Meter::default());
     sleep(SETTLING).await;
+    if args.forecasts {
+        admissions.connect().await?;
+        return forecasts::trials(&cluster, (&admissions, args.rate), length, findings).await;
+    }
 
     admissions.send("admit_unconnected", LIGHT_RATE, length / 2).await;
     admissions.connect().await?;
