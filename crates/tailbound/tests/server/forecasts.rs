@@ -27,7 +27,8 @@ async fn shared_cell() -> (Cluster, String) {
         // It is rightly refused while a host's measurement is stale.
         eventually(name, async || cluster.client().apply(&spec, None).await.ok()).await;
     }
-    let issued = cli::run(cluster.command(), "token create pay --role reader --team pay --json", "");
+    let issued =
+        cli::run(cluster.command(), "token create pay --role reader --team pay --json", "");
     let token = issued.exits(0).json()["token"].as_str().unwrap().to_owned();
     (cluster, token)
 }
@@ -47,7 +48,10 @@ async fn a_forecast_counts_hosts_and_changes_nothing() {
     fewer.says("Add 3 hosts").says("would reserve 60 cores, against 32 cores on 1 host");
     let answer = run("forecast --remove 2 --json").exits(0).json();
     let counts = ["hosts", "hosts_gone", "hosts_needed", "hosts_to_add"].map(|it| &answer[it]);
-    assert_eq!((json!(counts), &answer["bottlenecks"][0]["kind"]), (json!([5, 2, 4, 1]), &json!("hosts")));
+    assert_eq!(
+        (json!(counts), &answer["bottlenecks"][0]["kind"]),
+        (json!([5, 2, 4, 1]), &json!("hosts"))
+    );
     let hosts = cluster.client().hosts().await.unwrap();
     assert_eq!((hosts.len(), hosts.iter().map(|it| it.committed.cpu).sum::<f64>()), (5, 60.0));
 

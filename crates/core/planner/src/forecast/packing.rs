@@ -11,7 +11,7 @@ use std::{
 
 use rand::{SeedableRng, rngs::SmallRng};
 use tailbound_ledger::{HostId, NoRoom, Supposed, TaskRef};
-use tailbound_model::{JobId, Resources, counted};
+use tailbound_model::{JobId, Millicores, Resources, TaskId, counted};
 
 use super::{
     Bottleneck, Shortage, Unanswered,
@@ -109,6 +109,7 @@ impl<'a> Packing<'a> {
     /// Opens `id`, which is the real host `model` or a copy of it.
     fn open(&mut self, id: HostId, model: HostId) {
         self.cell.open(id);
+        self.fleet.supposed.resize(self.cell.ledger().host_slots() as usize, <_>::default());
         let (ledger, view) = (self.cell.ledger(), self.real.view(self.real.ledger.host(model)));
         let host = ledger.host(id);
         self.fleet.suppose_calm(host, ledger.version(), view, self.real.now);
@@ -122,6 +123,26 @@ impl<'a> Packing<'a> {
         } else {
             self.added.push((id, model));
         }
+    }
+
+    /// See [`Supposed::place`].
+    fn book(
+        &mut self,
+        job: JobId,
+        id: Option<TaskId>,
+        host: HostId,
+        cpu: Millicores,
+    ) -> Option<TaskRef> {
+        let replica = self.cell.place(job, id, host, cpu)?;
+        let (at, task) = (host.0 as usize, self.cell.ledger().task(replica)?);
+        self.fleet.supposed[at] = self.survey().bursts_with(self.fleet.supposed[at], task);
+        Some(replica)
+    }
+
+    fn unbook(&mut self, replica: TaskRef) {
+        self.cell.remove(replica);
+        let host = self.cell.ledger().host(replica.host);
+        self.fleet.supposed[host.id.0 as usize] = self.survey().count_bursts(host);
     }
 
     /// The next real host of a pool that is not in use.
@@ -184,7 +205,11 @@ impl<'a> Packing<'a> {
     }
 
     /// Returns whether the placement stands. If not, the cell has grown too much on the way.
-    fn place_all(&mut self, sizes: &[Size], is_wanted: &dyn Fn() -> bool) -> Result<bool, Unanswered> {
+    fn place_all(
+        &mut self,
+        sizes: &[Size],
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<bool, Unanswered> {
         self.keep_in_place(sizes);
         let (before, mut rng) = ((self.hosts(), self.kept.len()), SmallRng::seed_from_u64(0));
         let mut order = Vec::from_iter(self.demands.iter().zip(sizes));
@@ -206,7 +231,7 @@ impl<'a> Packing<'a> {
                 }
             }
             self.used.extend(placed.iter().map(|it| it.host));
-            placed.into_iter().filter(|_| is_rollout).for_each(|it| self.cell.remove(it));
+            placed.into_iter().filter(|_| is_rollout).for_each(|it| self.unbook(it));
         }
         Ok(true)
     }
@@ -250,6 +275,7 @@ impl<'a> Packing<'a> {
     /// Starts afresh, with the replicas that fit where they are at their new sizes. Those with volumes come first.
     fn keep_in_place(&mut self, sizes: &[Size]) {
         self.cell.clear();
+        self.fleet.supposed.fill(<_>::default());
         (self.stuck, self.used) = Default::default();
         let mut staying = Vec::new();
         for (demand, size) in self.demands.iter().zip(sizes) {
@@ -268,7 +294,7 @@ impl<'a> Packing<'a> {
         let mut grown = BTreeMap::<HostId, Vec<TaskRef>>::new();
         for (demand, size, replica) in staying {
             let (job, cpu) = (demand.job, size.cpu_for(replica.cpu));
-            match self.cell.place(job.id, replica.task, replica.host, cpu) {
+            match self.book(job.id, replica.task, replica.host, cpu) {
                 Some(task) if (cpu > replica.cpu || demand.times > 1.0) && !replica.is_bound => {
                     grown.entry(replica.host).or_default().push(task);
                 }
@@ -288,7 +314,7 @@ impl<'a> Packing<'a> {
             while self.is_overfull(id)
                 && let Some(task) = tasks.pop()
             {
-                self.cell.remove(task);
+                self.unbook(task);
             }
         }
     }
@@ -312,14 +338,15 @@ impl<'a> Packing<'a> {
         let mut count = Some(wanted - job.live.len() as u32).filter(|it| *it > 0)?;
         let mut held = BTreeMap::<HostId, u32>::new();
         job.live.values().for_each(|host| *held.entry(*host).or_default() += 1);
-        let search = Query { job, count, urgency: Urgency::New, avoid: &[] };
+        let urgency = if is_rollout { Urgency::Owed } else { Urgency::New };
+        let search = Query { job, count, urgency, avoid: &[] };
         let (hosts, no_room) = choose_hosts(&self.survey(), rng, search);
         for (host, _) in hosts {
             let held = held.entry(host).or_default();
             *held += 1;
             // A service that spreads over zones may crowd a small one, whatever the size of the cell.
             if (*held <= size.on_one_host || is_rollout || demand.spec.spread.is_some())
-                && let Some(task) = self.cell.place(demand.job.id, None, host, size.cpu)
+                && let Some(task) = self.book(demand.job.id, None, host, size.cpu)
             {
                 placed.push(task);
                 count -= 1;
@@ -343,22 +370,29 @@ fn obstacles(no_room: Option<NoRoom>) -> String {
 
 /// The replicas that its rollout starts beside the old ones. One with a fixed port takes turns if it must.
 fn surge(demand: &Demand, size: &Size) -> u32 {
-    let in_turn = demand.spec.stops_first() || fixed_ports(&demand.spec.template.ports).next().is_some();
+    let in_turn =
+        demand.spec.stops_first() || fixed_ports(&demand.spec.template.ports).next().is_some();
     if in_turn { 0 } else { size.replicas.div_ceil(SURGE_DIVISOR as u32) }
 }
 
 /// For each pool, the services whose rollouts take the most CPU or memory: in all, and for one replica.
 fn hardest_rollouts<'s, 'a>(all: &[(&'s Demand<'a>, &'s Size)]) -> Vec<(&'s Demand<'a>, &'s Size)> {
     let mut hardest = BTreeMap::new();
-    for (position, (demand, size)) in all.iter().enumerate().filter(|(_, it)| surge(it.0, it.1) > 0) {
+    for (position, (demand, size)) in all.iter().enumerate().filter(|(_, it)| surge(it.0, it.1) > 0)
+    {
         let (cpu, memory) = (u64::from(size.cpu.0), demand.job.size().memory.0);
         let count = u64::from(surge(demand, size));
-        for (measure, amount) in [cpu, memory, cpu * count, memory.saturating_mul(count)].into_iter().enumerate() {
+        for (measure, amount) in
+            [cpu, memory, cpu * count, memory.saturating_mul(count)].into_iter().enumerate()
+        {
             let most = hardest.entry((demand.pool, measure)).or_insert((amount, position));
             *most = (amount, position).max(*most);
         }
     }
-    BTreeSet::from_iter(hardest.into_values().map(|it| it.1)).into_iter().map(|it| all[it]).collect()
+    BTreeSet::from_iter(hardest.into_values().map(|it| it.1))
+        .into_iter()
+        .map(|it| all[it])
+        .collect()
 }
 
 /// The most replicas that an empty host takes.

@@ -38,6 +38,8 @@ pub struct Fleet {
     pub in_breach: Arc<std::collections::BTreeSet<JobId>>,
     /// How the server judges a route's certificate, since the planner has no TLS library.
     pub certificate_check: Option<CertificateCheck>,
+    /// Empty, except in a forecast's cell, which has no batch work. There each host's bursts are kept up to date.
+    pub(crate) supposed: Vec<crate::placement::Bursts>,
 }
 
 /// Says why clients that ask for a host would reject the certificate in a secret, at some time.

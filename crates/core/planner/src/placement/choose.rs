@@ -108,6 +108,9 @@ fn is_ample(survey: &Survey, host: &Host, job: &Job, fit: &Fit) -> bool {
 
 /// The pressure that a host counts as having, for the tolerance that a replica would take from it.
 fn spoiling(survey: &Survey, host: &Host, exposed: &PerResource<f32>) -> f32 {
+    if !survey.fleet.supposed.is_empty() {
+        return 0.0;
+    }
     let already = survey.exposure_of(host);
     let added = RESOURCES.into_iter().map(|it| (exposed[it] - already[it]).max(0.0));
     SPOILING * added.sum::<f32>()

@@ -3,7 +3,7 @@
 //! A reservation that was sized by measurement holds a part of that. A declared one may be the bare
 //! use, so what the reservations are not known to hold is kept free in the host's budget.
 
-use tailbound_ledger::{Host, Job};
+use tailbound_ledger::{Host, Job, Task};
 use tailbound_model::{Millicores, Template};
 
 use crate::{
@@ -37,7 +37,7 @@ struct Pool {
 
 /// What a host's services need for their bursts, and what they have reserved for them.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Bursts {
+pub(crate) struct Bursts {
     /// Those whose use was measured, here or elsewhere.
     known: Pool,
     /// Those that may use all that they declared.
@@ -105,11 +105,18 @@ impl Survey<'_> {
     }
 
     pub(super) fn bursts(&self, host: &Host) -> Bursts {
+        let kept = self.fleet.supposed.get(host.id.0 as usize);
+        kept.copied().unwrap_or_else(|| self.count_bursts(host))
+    }
+
+    pub(crate) fn count_bursts(&self, host: &Host) -> Bursts {
         let staying =
             host.tasks.values().filter(|task| task.class.is_committed() && !task.is_stopping());
-        staying.fold(Bursts::default(), |bursts, task| {
-            let Some(job) = self.ledger.job(task.job) else { return bursts };
-            bursts.with(job, job.template_of(task), task.charge.cpu, self.promised_use(task), 1)
-        })
+        staying.fold(Bursts::default(), |bursts, task| self.bursts_with(bursts, task))
+    }
+
+    pub(crate) fn bursts_with(&self, bursts: Bursts, task: &Task) -> Bursts {
+        let Some(job) = self.ledger.job(task.job) else { return bursts };
+        bursts.with(job, job.template_of(task), task.charge.cpu, self.promised_use(task), 1)
     }
 }

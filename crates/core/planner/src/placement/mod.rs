@@ -15,6 +15,7 @@ pub(crate) use choose::{Query, choose_hosts};
 pub(crate) use control::grant_control;
 pub(crate) use excess::is_excess;
 pub(crate) use fit::{USE_TOLERANCE, Urgency, fixed_ports};
+pub(crate) use headroom::Bursts;
 pub(crate) use neighbours::Spikes;
 pub(crate) use staff::{Opening, SURGE_DIVISOR, grant_on, grant_openings, staff_version};
 pub(crate) use walk::{eligible_hosts, shuffled};

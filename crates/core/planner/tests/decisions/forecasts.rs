@@ -1,11 +1,11 @@
 //! Forecasts in hosts, checked against what the planner then does. And the pools that savings compare with.
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tailbound_ledger::{Rollout, Setting, TeamChange};
+use tailbound_ledger::{Outcome, Rollout, Setting, TeamChange};
 use tailbound_model::{Millicores, UnixMillis};
 use tailbound_planner::{Basis, Outlook, Pools, Request, Shortage, Traffic, Unanswered, WhatIf};
 
-use crate::world::{HEALTHY, IDLE, Program, World};
+use crate::world::{HEALTHY, IDLE, Program, World, submit};
 
 /// Half a millisecond a request, and up to 2,000 a second.
 const TESTED: Program = Program { tested: Some((0.000_5, 2000.0)), ..IDLE };
@@ -64,26 +64,38 @@ fn elastic(rates: &[u64]) -> Vec<String> {
         .collect()
 }
 
+/// The cores that `jobs` reserve on so many hosts, if the planner takes them all and can then restart each.
+fn reserved_on(hosts: u32, jobs: &[String]) -> Option<f64> {
+    let mut world = cell(hosts, 4.0, [""; 0]);
+    for job in jobs {
+        matches!(world.request(submit(job)), Outcome::Accepted(_)).then_some(())?;
+        world.run(4);
+    }
+    let all = Vec::from_iter(world.ledger.jobs_after("").cloned());
+    all.iter().all(|job| job.rollout == Rollout::Complete && !job.stopped).then_some(())?;
+    for job in all {
+        let restart = world.plan(&Request::Restart { job: job.name().clone() });
+        matches!(world.draft().push(restart), Outcome::Accepted(_)).then_some(())?;
+    }
+    Some(world.ledger.hosts_after("").map(|it| it.committed.cpu.cores()).sum())
+}
+
 #[test]
-fn a_cell_of_the_size_that_it_names_takes_the_new_promises_and_is_nearly_full() {
+fn a_cell_of_the_size_that_it_names_takes_the_new_promises_and_two_hosts_fewer_do_not() {
     for seed in 0..8 {
         let today = cell(8, 4.0, elastic(&rates(seed, 6)));
         let mut outlook = ask(&today, &all(&today, 4.0));
         assert_eq!(shortages(&outlook), [Shortage::Hosts]);
         let hosts = 8 + change(&outlook).0;
         outlook.services.sort_by_key(|it| std::cmp::Reverse(it.reserved.cpu.0 / it.replicas));
-        let jobs = outlook.services.iter().map(|it| {
+        let jobs = Vec::from_iter(outlook.services.iter().map(|it| {
             let name = today.ledger.job(it.job).unwrap().name().as_str();
             tested(name, it.rate.unwrap(), &format!("replicas = {}", it.replicas))
-        });
-        let then = cell(hosts, 4.0, jobs);
-        let reserved: Millicores = then.ledger.hosts_after("").map(|it| it.committed.cpu).sum();
-        let foreseen: Millicores = outlook.services.iter().map(|it| it.reserved.cpu).sum();
-        assert!(
-            (reserved.cores() / foreseen.cores() - 1.0).abs() < 0.05,
-            "{reserved} for {foreseen}"
-        );
-        assert!(reserved.cores() > 0.7 * 4.0 * f64::from(hosts), "{reserved} on {hosts} hosts");
+        }));
+        let foreseen: f64 = outlook.services.iter().map(|it| it.reserved.cpu.cores()).sum();
+        let reserved = reserved_on(hosts, &jobs).unwrap();
+        assert!((reserved / foreseen - 1.0).abs() < 0.02, "{reserved} cores for {foreseen}");
+        assert_eq!(reserved_on(hosts - 2, &jobs), None, "seed {seed}");
     }
 }
 
@@ -154,7 +166,9 @@ fn a_full_link_takes_hosts_though_the_cpu_is_idle() {
     let mut world = World::new(2, 32.0);
     world.link_rate = Some(12_500_000);
     world.programs.insert("big", Program { reply_bytes: 40_000, ..HEALTHY });
-    ["a", "b", "c"].iter().for_each(|name| drop(world.accept(&format!("{name} big; promise; replace = 'stop-first'"))));
+    ["a", "b", "c"].iter().for_each(|name| {
+        drop(world.accept(&format!("{name} big; promise; replace = 'stop-first'")))
+    });
     world.run(40);
     assert_eq!([1.0, 2.0].map(|times| change(&ask(&world, &all(&world, times)))), [(0, 0), (1, 0)]);
 }

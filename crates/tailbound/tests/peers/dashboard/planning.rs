@@ -27,7 +27,9 @@ async fn it_forecasts_hosts_and_shows_savings() {
     let widths =
         "[...document.querySelector('[aria-label=\"The hosts\"]').querySelectorAll('rect')]";
     assert_eq!(
-        browser.value(&format!("{widths}.map((it) => Math.round(parseFloat(it.getAttribute('width'))))")),
+        browser.value(&format!(
+            "{widths}.map((it) => Math.round(parseFloat(it.getAttribute('width'))))"
+        )),
         json!([50, 17, 33])
     );
 
