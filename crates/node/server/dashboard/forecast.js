@@ -94,7 +94,7 @@ function hosts({ time, hosts_needed, hosts_to_add, hosts_gone, add, spare }) {
       {},
       `Add ${number(count)} like `,
       link("host", like),
-      `, with ${number(size.cpu)} cores and ${gib(size.memory)} GiB.`,
+      `, with ${counted(size.cpu, "core")} and ${gib(size.memory)} GiB.`,
     ),
   );
   const shown = spare.slice(0, 10).flatMap((name) => [" ", link("host", name)]);

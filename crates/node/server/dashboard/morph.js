@@ -39,7 +39,8 @@ function updateChildren(parent, fresh) {
     if (old) update(old, node);
     return old ?? node;
   });
-  for (const node of [...spare.values()].flat()) node.remove();
+  // In a form, a field that is named `remove` hides that method.
+  for (const node of [...spare.values()].flat()) parent.removeChild(node);
   let next = parent.firstChild;
   for (const node of wanted) {
     if (node === next) next = next.nextSibling;

@@ -1,7 +1,7 @@
 //! `forecast`: how many hosts would the services need?
 
 use tailbound_client::api::{Basis, Forecast, ForecastQuery, ServiceForecast};
-use tailbound_model::Memory;
+use tailbound_model::{Memory, Millicores, Resources};
 
 use super::Reading;
 use crate::{
@@ -69,7 +69,10 @@ fn print(forecast: Forecast) {
         format!("the services need {needed}, without batch work; the cell has {has}{loss}"),
     );
     for kind in add {
-        let size = format!("{} cores and {}", cores(kind.size.cpu), Memory(kind.size.memory));
+        let size = Resources {
+            cpu: Millicores::from_cores(kind.size.cpu),
+            memory: Memory(kind.size.memory),
+        };
         fact("Add", format!("{} like {}, with {size}", grouped(kind.count.into()), kind.like));
     }
     if !spare.is_empty() {

@@ -52,7 +52,7 @@ async fn a_forecast_counts_hosts_and_changes_nothing() {
         (json!(counts), &answer["bottlenecks"][0]["kind"]),
         (json!([5, 2, 4, 1]), &json!("hosts"))
     );
-    let hosts = cluster.client().hosts().await.unwrap();
+    let hosts = cluster.client().hosts().await.unwrap().hosts;
     assert_eq!((hosts.len(), hosts.iter().map(|it| it.committed.cpu).sum::<f64>()), (5, 60.0));
 
     for (line, cause) in [
@@ -60,7 +60,7 @@ async fn a_forecast_counts_hosts_and_changes_nothing() {
         ("forecast --traffic pay/till=2", "write 2x for a factor"),
         ("forecast --traffic pay/till=900rps", "has no promise"),
         ("forecast --traffic 2x --traffic 3x", "only one change"),
-        ("forecast --lose zone=a", "no host matches `zone=a`"),
+        ("forecast --lose zone=moon", "no host matches `zone=moon`"),
         ("forecast --remove 5", "no host would be left"),
     ] {
         run(line).exits(2).says(cause);

@@ -192,7 +192,7 @@ fn scarcest(need: Resources, room: Resources) -> Option<(f32, [String; 2])> {
     let cpu = (room.cpu.0 as f32 / need.cpu.0 as f32, [need.cpu, room.cpu].map(cores));
     let memory = [need.memory, room.memory].map(|it| format!("{it} of memory"));
     let memory = (room.memory.0 as f32 / need.memory.0 as f32, memory);
-    (!need.fits(room)).then(|| if memory.0 < cpu.0 { memory } else { cpu })
+    (!need.fits(room)).then_some(if memory.0 < cpu.0 { memory } else { cpu })
 }
 
 /// Says so if the services' reservations alone are more than the hosts have.

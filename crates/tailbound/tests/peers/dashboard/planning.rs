@@ -13,6 +13,7 @@ async fn it_forecasts_hosts_and_shows_savings() {
     common::submit(&cluster, web).await;
     let url = cluster.node("server-1").api.as_ref().unwrap();
     let mut browser = browser(&cluster, url, "/");
+    browser.shows("Other jobs").await;
     browser.follow("header", "Forecast").await;
     browser.shows("1 host to spare").await;
 

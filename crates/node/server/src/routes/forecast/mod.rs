@@ -125,7 +125,7 @@ fn summary(add: u32, spare: usize, other_bottlenecks: usize) -> String {
     };
     match other_bottlenecks {
         0 => hosts,
-        count => format!("{hosts}, but hosts alone do not lift {}", counted(count, "limit")),
+        count => format!("{hosts}. More hosts would not remove {}", counted(count, "bottleneck")),
     }
 }
 
