@@ -218,7 +218,10 @@ fn is_barred(job: &Job, told: &tailbound_wire::Supervised) -> bool {
 impl<'a> Survey<'a> {
     /// The best-effort memory that `job` could get only by evicting such a replica.
     fn kept_memory(&self, host: &Host, job: &Job) -> Memory {
-        if job.live.is_empty() || !host.tasks.values().any(|task| must_serve_on(job, task)) {
+        if job.live.is_empty()
+            || host.best_effort.memory.0 == 0
+            || !host.tasks.values().any(|task| must_serve_on(job, task))
+        {
             return Memory(0);
         }
         let order = self.ledger.eviction_order(host);
@@ -408,6 +411,9 @@ impl<'a> Survey<'a> {
             let held = held.cores() as f32;
             if used > held * USE_TOLERANCE + USE_NOISE_CORES { used - held } else { 0.0 }
         };
+        if view.digest.residents.is_empty() && view.digest.reserved.is_empty() {
+            return Millicores(0);
+        }
         let reserved = host.tasks.values().filter(|task| task.class == Class::Reserved);
         let mut cores: f32 = reserved.map(|task| beyond(view.load(task.id), task.charge.cpu)).sum();
         for (resident, usage) in view.residents().filter(|(resident, _)| resident.job != except) {

@@ -121,10 +121,12 @@ pub(super) fn consent(
     // Not every call is seen, but a caller suffers when its dependency does.
     let is_ill_here = urgency == Urgency::Owed
         && view.residents().any(|(it, _)| it.job == job && !it.warming && it.budget.bad_for >= 2);
-    let is_replacing = survey.ledger.job(job).is_some_and(|owner| {
-        let mut own = host.tasks.values().filter(|task| task.job == job);
-        own.any(|task| task.revision != owner.current.revision)
-    });
+    let is_replacing = || {
+        survey.ledger.job(job).is_some_and(|owner| {
+            let mut own = host.tasks.values().filter(|task| task.job == job);
+            own.any(|task| task.revision != owner.current.revision)
+        })
+    };
     let waits_for_it = |other| {
         let other = survey.ledger.job(other);
         other.is_some_and(|it| survey.ledger.dependencies(it).iter().any(|it| it.id == job))
@@ -142,7 +144,7 @@ pub(super) fn consent(
             Tail::Idle | Tail::Unmeasured => continue,
         };
         if (recent > MAX_RESIDENT_TAIL || worst > 1.0)
-            && (waits_for_it(resident.job) || is_ill_here && is_replacing)
+            && (waits_for_it(resident.job) || is_ill_here && is_replacing())
         {
             consent.worst_tail = consent.worst_tail.max(recent).max(worst);
             continue;
