@@ -98,7 +98,11 @@ pub struct Ledger {
     pub(crate) timeline: tailbound_gate::Timeline,
     #[serde(default)]
     pub(crate) latency: crate::latency::Latency,
+    #[serde(default)]
     pub(crate) deferred: OrdMap<JobKey, crate::Deferred>,
+    /// Oldest first.
+    #[serde(default)]
+    pub(crate) cell_use: Arc<[crate::CellUse]>,
 }
 
 /// Tasks by state. The last two count from the cluster's start.

@@ -39,6 +39,8 @@ pub const ADDED: &[Added] = &[
     (3, "JobChange", "RefuseQuota"),
     (3, "ClusterChange", "Latency"),
     (3, "Ledger", "latency"),
+    (3, "ClusterChange", "NoteUse"),
+    (3, "Ledger", "cell_use"),
     (3, "Point", "total"),
     (3, "Point", "pressure"),
     (3, "Profile", "slowdown"),

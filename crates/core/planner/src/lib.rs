@@ -20,6 +20,7 @@ mod census;
 mod deferred;
 mod chain;
 mod endpoints;
+mod forecast;
 mod health;
 mod listed;
 mod measured;
@@ -29,6 +30,7 @@ mod placement;
 mod prepared;
 mod reconcile;
 mod shielding;
+mod savings;
 mod silence;
 mod tenure;
 mod trial;
@@ -43,10 +45,14 @@ pub use causes::{Blame, Causes, Trouble};
 pub use census::Census;
 pub use chain::{Link, LinkVerdict};
 pub use endpoints::Silences;
+pub use forecast::{
+    Basis, Bottleneck, Outlook, ServiceOutlook, Shortage, Traffic, Unanswered, WhatIf,
+};
 pub use measured::{Fleet, Survey};
 pub use outcome::{Awaited, CanaryStanding, Fate};
 pub use overruns::Overruns;
 pub use prepared::{Effort, Prepared};
+pub use savings::Pools;
 pub use tenure::Tenure;
 
 use rand::{SeedableRng, rngs::SmallRng};

@@ -94,6 +94,8 @@ pub enum ClusterChange {
     Write(u64),
     /// Changes which files make up the latency history. One that is stale does nothing.
     Latency(tailbound_history::Change),
+    /// Adds the latest seconds to the record of how busy the hosts were.
+    NoteUse(Box<crate::CellUse>),
 }
 
 /// The job and the tasks that a change names by id.
@@ -136,6 +138,10 @@ impl Ledger {
             }
             Change::Cluster(ClusterChange::Latency(change)) => {
                 self.change_latency(change);
+                Ok(())
+            }
+            Change::Cluster(ClusterChange::NoteUse(used)) => {
+                self.note_cell_use(**used);
                 Ok(())
             }
             Change::Team(change) => Ok(self.change_team(change)?),

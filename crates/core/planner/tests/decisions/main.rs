@@ -17,6 +17,7 @@ mod dependencies;
 mod deploys;
 mod every_host;
 mod evidence;
+mod forecasts;
 mod full_hosts;
 mod harm;
 mod health;
