@@ -14,6 +14,9 @@ use crate::{Outlook, Turn, begin_draft};
 
 /// An entry is closed after this much planning, so that its first write is not kept waiting.
 const PLANNING_SLICE: Duration = Duration::from_millis(5);
+/// The slice doubles up to this while writes are left waiting. With a fixed one, a slow leader would
+/// put fewer writes in each entry just as its entries take longer.
+const LONGEST_SLICE: Duration = Duration::from_millis(40);
 
 /// How long the writes in an entry wait for services to be tended.
 const TENDING_SLICE: Duration = Duration::from_micros(500);
@@ -73,12 +76,14 @@ pub struct AdmissionLane<Client> {
     planner: Planner,
     /// Writes that met a conflict or were put off. They changed nothing, and go before new ones.
     unplanned: VecDeque<Write<Client>>,
+    /// How long the next turn may plan for.
+    slice: Duration,
 }
 
 impl<Client> AdmissionLane<Client> {
     /// The same seed and inputs give the same decisions.
     pub fn begin(tenure: Tenure, seed: u64) -> Self {
-        Self { tenure, planner: Planner::new(seed), unplanned: VecDeque::new() }
+        Self { tenure, planner: Planner::new(seed), unplanned: VecDeque::new(), slice: PLANNING_SLICE }
     }
 
     /// Whether it has work even if nothing arrives.
@@ -97,6 +102,7 @@ impl<Client> AdmissionLane<Client> {
     ) -> Turn<Write<Client>, Answer<Client>> {
         let (began, mut draft) = (outlook.now(), begin_draft(self.tenure, outlook));
         let (committed, mut waiting, mut replies) = (draft.ledger().clone(), vec![], vec![]);
+        let slice = std::mem::replace(&mut self.slice, PLANNING_SLICE);
         while let Some(mut write) = self.unplanned.pop_front().or_else(|| arrived.next()) {
             if write.is_revoked(&committed) {
                 replies.push((write.client, Err(Refusal::Revoked)));
@@ -116,7 +122,8 @@ impl<Client> AdmissionLane<Client> {
                 }
                 draft.push(command);
             }
-            if outlook.now().since(began) >= PLANNING_SLICE || draft.is_full() {
+            if outlook.now().since(began) >= slice || draft.is_full() {
+                self.slice = (2 * slice).min(LONGEST_SLICE);
                 break;
             }
         }

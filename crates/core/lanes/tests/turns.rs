@@ -66,6 +66,16 @@ fn a_slow_turn_plans_one_write_and_leaves_the_rest_unclaimed() {
 }
 
 #[test]
+fn turns_take_more_writes_for_as_long_as_some_are_left_waiting() {
+    let leader = Leader { step: Duration::from_millis(2), ..Leader::default() };
+    let mut lane = AdmissionLane::begin(leader.tenure(), 1);
+    let mut taken = |arrived| lane.plan(&leader, (0..arrived).map(write), empty()).waiting.len();
+    let crowded = [100; 5].map(&mut taken);
+    assert!(crowded[3] >= 4 * crowded[0] && crowded[4] == crowded[3], "{crowded:?}");
+    assert_eq!([1, 100].map(taken), [1, crowded[0]]);
+}
+
+#[test]
 fn a_burst_of_large_writes_is_shared_between_entries_and_one_of_small_writes_is_not() {
     for (bytes, writes_per_entry) in [(10, 900), (60_000, 18)] {
         let mut leader = Leader::default();
