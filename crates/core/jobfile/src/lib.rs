@@ -33,8 +33,8 @@ pub use fields::schema;
 pub use files::ReadFile;
 pub use local::{Completed, complete};
 pub use mistakes::{likely_mistakes, meant_job};
-pub use promise::{parse_promise, parse_rate};
 pub use mounts::mount_point;
+pub use promise::{parse_promise, parse_rate};
 pub use quantity::{
     parse_count, parse_cpu_quota, parse_duration, parse_memory, parse_memory_quota,
 };

@@ -83,7 +83,12 @@ pub struct AdmissionLane<Client> {
 impl<Client> AdmissionLane<Client> {
     /// The same seed and inputs give the same decisions.
     pub fn begin(tenure: Tenure, seed: u64) -> Self {
-        Self { tenure, planner: Planner::new(seed), unplanned: VecDeque::new(), slice: PLANNING_SLICE }
+        Self {
+            tenure,
+            planner: Planner::new(seed),
+            unplanned: VecDeque::new(),
+            slice: PLANNING_SLICE,
+        }
     }
 
     /// Whether it has work even if nothing arrives.

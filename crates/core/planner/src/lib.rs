@@ -17,8 +17,8 @@ mod canary;
 mod capacity;
 mod causes;
 mod census;
-mod deferred;
 mod chain;
+mod deferred;
 mod endpoints;
 mod forecast;
 mod health;
@@ -29,8 +29,8 @@ mod overruns;
 mod placement;
 mod prepared;
 mod reconcile;
-mod shielding;
 mod savings;
+mod shielding;
 mod silence;
 mod tenure;
 mod trial;
@@ -75,7 +75,15 @@ impl Planner {
     /// The same seed and inputs give the same decisions.
     pub fn new(seed: u64) -> Self {
         let (agenda, habits, reviewed, hearings, fanouts) = Default::default();
-        Self { rng: SmallRng::seed_from_u64(seed), agenda, habits, defers: true, reviewed, hearings, fanouts }
+        Self {
+            rng: SmallRng::seed_from_u64(seed),
+            agenda,
+            habits,
+            defers: true,
+            reviewed,
+            hearings,
+            fanouts,
+        }
     }
 }
 pub use listed::Listed;

@@ -469,6 +469,7 @@ async fn a_host_whose_busy_relay_falls_silent_moves_to_the_first_other_that_answ
             leading: true,
             servers: 1,
             progress: Default::default(),
+            shield: None,
         };
         to.send(&Down::Load(Load { limit: Some(0.5), ..Load::default() })).await?;
         to.send(&Down::Pulse(vec![beacon])).await

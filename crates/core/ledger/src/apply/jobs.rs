@@ -126,6 +126,18 @@ impl Ledger {
             || job.run_cut_short
     }
 
+    /// Makes `release` the current version of the job, which is created if there was none `before`.
+    fn take_release(&mut self, before: Option<JobId>, release: Release, declaration: &Declaration) -> JobId {
+        match before {
+            Some(id) if self.jobs[&id].is_joined_by(declaration) => self.join_runs(id, release),
+            Some(id) => {
+                self.job_mut(id).run_cut_short = false;
+                self.supersede(id, release, declaration.cause)
+            }
+            None => self.create(release),
+        }
+    }
+
     pub(crate) fn declare(&mut self, declaration: &Declaration) -> Result<JobId, Rejection> {
         let Declaration { spec, parent, cause, .. } = declaration;
         let before = self.job_named(spec.name.as_str());
@@ -155,15 +167,7 @@ impl Ledger {
         release.watch = self.watch_for(before, &release, *cause);
         let restored = before.filter(|_| *cause == Cause::Rollback);
         let restores = restored.and_then(|job| job.good_version_of(spec)).map(|it| it.version);
-        let id = match before {
-            Some(job) if job.is_joined_by(declaration) => self.join_runs(job.id, release),
-            Some(job) => {
-                let id = job.id;
-                self.job_mut(id).run_cut_short = false;
-                self.supersede(id, release, *cause)
-            }
-            None => self.create(release),
-        };
+        let id = self.take_release(before.map(|job| job.id), release, declaration);
         let (index, stamp, by) = (self.version.index, self.stamp, self.events.by.clone());
         let job = self.job_mut(id);
         job.templates.insert(job.current.revision, spec.template.clone());

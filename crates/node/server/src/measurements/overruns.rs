@@ -29,7 +29,7 @@ fn enter(replica: &Replica, overruns: &mut Overruns, second: u64) {
         (&replica.measurements, figures::excerpt(replica, second..second + 1, None));
     let requests = |job| excerpt.of(job).series;
     measurements.survey(&replica.applied(), |survey| overruns.enter(&survey, requests));
-    hub.set_shield(overruns.shield());
+    replica.hub.set_shield(overruns.shield());
     *measurements.is_shielded.lock() = overruns.shield().is_some();
     *measurements.in_breach.lock() = Arc::new(overruns.in_breach());
 }

@@ -93,7 +93,12 @@ fn rehearse(
     };
     let command = replica.measurements.survey(draft.ledger(), |survey| {
         plan.calls = super::causes::calls(&survey, scope, &spec);
-        Planner::new(rand::random()).without_waiting().admit(survey, &Request::Submit { spec }, None, None)
+        Planner::new(rand::random()).without_waiting().admit(
+            survey,
+            &Request::Submit { spec },
+            None,
+            None,
+        )
     });
     match draft.push(command) {
         Outcome::Accepted(Receipt { mut placements, displaced, run, .. }) => {

@@ -116,9 +116,11 @@ pub async fn incidents(
 /// The job's latest incident of the last hour, with its cause.
 pub fn latest_incident(replica: &Replica, ledger: &Ledger, job: &JobKey) -> Option<Incident> {
     let hour_ago = (replica.hub.now().0 / 1000).saturating_sub(RECENT_SECONDS);
-    let read = |manifest: &Manifest, files: &_| manifest.spells(hour_ago, |name| name == job, files);
+    let read =
+        |manifest: &Manifest, files: &_| manifest.spells(hour_ago, |name| name == job, files);
     let own = replica.history.read_what_is_here(Duration::ZERO, read).ok()?;
-    let mut last = own.iter().flat_map(|(_, spells)| incidents_in(job, spells)).max_by_key(|it| it.end);
+    let mut last =
+        own.iter().flat_map(|(_, spells)| incidents_in(job, spells)).max_by_key(|it| it.end);
     causes::explain(ledger, &mut last);
     last
 }
