@@ -9,7 +9,7 @@ A model made the runs below, with a development build (optimisation level 1), on
 
 | Option | Result |
 |---|---|
-| Divide the reservations by a host's size | Kept only as the first guess. It said 3 hosts for cell A below, which took 5 |
+| Divide the reservations by a host's size | Kept only as the first guess. It says 3 hosts for cell A below, which leaves no room for bursts or a deploy |
 | Submit new versions to a draft, and search for the size by halving | Not built. It takes a dozen placements of the whole cell, each with events and meters |
 | Place everything afresh | Not built. The planner spreads, so a cell that holds today could be told to grow |
 | **Keep replicas where they fit, place the rest, and open hosts on a miss** | Chosen. A cell of under 64 hosts is placed again for each host that it gains, since that changes what a lost host takes |
