@@ -54,7 +54,6 @@ pub struct Lone {
     timing: Timing,
     patterns: Arc<Patterns>,
     meter: Meter,
-    overdue: u64,
     meters: Vec<(TaskGroup, UseMeter)>,
     /// The service's use is read once a second, since it has no cgroup to add that up.
     service_use: Use,
@@ -103,7 +102,6 @@ impl Lone {
             timing,
             patterns,
             meter,
-            overdue: 0,
             service_use: Use::default(),
             unused: Default::default(),
             last_tick: began,
@@ -191,10 +189,7 @@ impl Lone {
         let clocks = Clocks { now, wall: now.since(self.began), fleet: now.since(self.began) };
         let unseen = || Traffic { whole_since: now, listens: true, ..Traffic::default() };
         let traffic = traffic.remove(&Lent::SERVICE.task).unwrap_or_else(unseen);
-        let newly = traffic.overdue.iter().filter(|it| it.told.is_zero()).count() as u64;
-        let ended = traffic.exchanges.iter().filter(|it| !it.told.is_zero()).count() as u64;
-        self.overdue = (self.overdue + newly).saturating_sub(ended).min(traffic.open);
-        let (overdue, whole_since) = (self.overdue, traffic.whole_since);
+        let (overdue, whole_since) = (traffic.still_overdue, traffic.whole_since);
         self.meter.routes.learn(&self.patterns.routes);
         let records = how(&mut self.meter, clocks, Some(traffic), &[]);
         Observed { records, overdue, whole_since, ..Observed::default() }

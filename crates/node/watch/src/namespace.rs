@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Context;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
-use tailbound_isolation::{Socket, Sockets};
+use tailbound_isolation::{Socket, Sockets, with_descendants};
 
 /// Every process that this one can see.
 pub(crate) fn all_processes() -> Vec<u32> {
@@ -53,8 +53,11 @@ impl Namespace {
         self.file.is_none()
     }
 
+    /// But for this process's children, which may have been started from a thread that is in it.
     pub fn processes(&self) -> Vec<u32> {
-        all_processes().into_iter().filter(|pid| id_of(pid).is_ok_and(|it| it == self.id)).collect()
+        let own = with_descendants(vec![std::process::id()]);
+        let is_in = |pid: &u32| !own.contains(pid) && id_of(pid).is_ok_and(|it| it == self.id);
+        all_processes().into_iter().filter(is_in).collect()
     }
 
     /// Moves the calling thread there.

@@ -13,8 +13,8 @@ use crate::{
 /// The descriptors of one process that are searched. A listener is usually among the first.
 const DESCRIPTORS: usize = 1 << 14;
 /// These hold a container's published port, and most of its traffic passes them by.
-const PUBLISHERS: [&str; 6] =
-    ["docker-proxy", "conmon", "rootlessport", "rootlesskit", "slirp4netns", "pasta"];
+const PUBLISHERS: [&str; 7] =
+    ["docker-proxy", "dockerd", "conmon", "rootlessport", "rootlesskit", "slirp4netns", "pasta"];
 const BY_PID: &str = "--pid $(docker inspect -f '{{.State.Pid}}' NAME)";
 
 /// What names the service. Ports may be given with either of the others.

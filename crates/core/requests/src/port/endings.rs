@@ -211,6 +211,8 @@ impl Talk<'_> {
         }
         let open = self.asks.queue.iter().filter(|ask| ask.is_uncounted());
         self.port.traffic.open += (open.count() + self.asks.unclaimed.len()) as u64;
+        let is_overdue = |ask: &&Ask| ask.stage == Stage::Waiting && !ask.record.told.is_zero();
+        self.port.traffic.still_overdue += self.asks.queue.iter().filter(is_overdue).count() as u64;
     }
 
     fn review_one(&mut self, place: usize) {

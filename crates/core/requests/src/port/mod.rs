@@ -137,6 +137,8 @@ pub struct Traffic {
     pub oldest_waiting: Option<Mono>,
     /// How many requests have come and not been given.
     pub open: u64,
+    /// How many have been told of as overdue and still wait, if only to be accepted.
+    pub still_overdue: u64,
     /// How many connections waited for an answer at that moment.
     pub served: usize,
     /// The client's and the service's end of those that come from this machine.

@@ -158,6 +158,19 @@ async fn what_cannot_be_read_or_never_answers_is_not_called_kept() {
 }
 
 #[tokio::test]
+async fn clients_that_a_full_accept_queue_ignores_have_missed() {
+    let (dir, (socket, port)) = (tempfile::tempdir().unwrap(), free_port());
+    let _never_accepts = socket.listen(1).unwrap();
+    let _queued = [(); 2].map(|()| TcpStream::connect(("127.0.0.1", port)).unwrap());
+    let flags = ["--port", &port.to_string()];
+    let watch = Watching::start("p99 under 10 ms at 10 rps", dir.path(), &flags).await;
+    let _ignored =
+        [(); 5].map(|()| tokio::spawn(tokio::net::TcpStream::connect(("127.0.0.1", port))));
+    watch.until("the clients to be overdue", |it| it["total"]["waiting"] == 5).await;
+    assert_eq!(watch.stop(4).await["total"]["missed"], 5);
+}
+
+#[tokio::test]
 async fn each_obstacle_is_named_with_what_to_do() {
     let (dir, (_held, closed)) = (tempfile::tempdir().unwrap(), free_port());
     let watch = |flags: &str| cli::run(watch_command(LOOSE, dir.path()), flags, "");
