@@ -127,7 +127,12 @@ impl Ledger {
     }
 
     /// Makes `release` the current version of the job, which is created if there was none `before`.
-    fn take_release(&mut self, before: Option<JobId>, release: Release, declaration: &Declaration) -> JobId {
+    fn take_release(
+        &mut self,
+        before: Option<JobId>,
+        release: Release,
+        declaration: &Declaration,
+    ) -> JobId {
         match before {
             Some(id) if self.jobs[&id].is_joined_by(declaration) => self.join_runs(id, release),
             Some(id) => {
