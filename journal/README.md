@@ -29,7 +29,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Fleet time on a starved host](fleet-time.md)
 - [Latency history on disk](history-on-disk.md)
 - [Telemetry through a power cut](durable-telemetry.md)
-- [A history that servers agree on](agreed-history.md)
+- [A history that servers agree on](agreed-history.md), and [at 50,000 hosts](the-agreed-history-at-scale.md)
 - [When the servers' clocks step](repeated-seconds.md)
 
 ## Finding and throttling harmful work
@@ -69,6 +69,8 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Holding with a host lost](lost-host.md)
 - [Scaling with traffic, and whose tail bars whom](autoscaling.md)
 - [Sizing and placing services for full hosts](sizing-for-full-hosts.md)
+- [A promise follows its calls](promises-follow-calls.md)
+- [Counting hosts: the forecast and the savings](forecast.md)
 - [A surge or a sick host during a rollout](surges-during-rollouts.md)
 - [A health record for each host](host-health.md)
 - [Replicas that share a limit](shared-limits.md)
@@ -148,6 +150,7 @@ An essay is true of the time when it was written, and a later one may replace it
 
 ## Speed of the servers
 
+- [Refusals that a release overtakes](overtaken-refusals.md)
 - [Where an admission's time goes](admission-latency.md)
 - [Planning a write before its turn](planning-ahead.md)
 - [A burst pays for each host that it touches](burst.md)
@@ -158,6 +161,9 @@ An essay is true of the time when it was written, and a later one may replace it
 
 ## Interfaces
 
+- [Watching a service that another program runs](watch.md)
+- [Importing Compose files and Kubernetes manifests](importing.md)
+- [A migration before its service, and a replica on every host](order-of-services.md)
 - [Files, runs and `exec`](shipping.md)
 - [Routes and tasks' use: kept on hosts, read on demand](routes.md)
 - [Reading job files](job-reader.md)
