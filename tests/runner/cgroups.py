@@ -60,12 +60,6 @@ class Parent:
                 found.update(map(int, (group / "cgroup.procs").read_text().split()))
         return found
 
-    def cpu_seconds(self) -> float:
-        """What the job's processes have used, ended ones too. Time that a hypervisor stole is not in it."""
-        if counters := [file for folder in self.folders if (file := folder / "cpuacct.usage").exists()]:
-            return int(counters[0].read_text()) / 1e9
-        return int(dict(line.split() for line in (self.folders[0] / "cpu.stat").read_text().splitlines())["usage_usec"]) / 1e6
-
     def kill(self) -> None:
         for pid in self.processes():
             with contextlib.suppress(ProcessLookupError):

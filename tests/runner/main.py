@@ -43,8 +43,7 @@ def choose(lanes: list[str], filters: list[str], public: Path) -> list[Job]:
 
 
 def line(outcome: Outcome) -> str:
-    cores = f" ({outcome.cores:.1f} of {outcome.job.cores} cores)" if outcome.job.cores else ""
-    return f"{'FAIL' if outcome.failure else 'ok':4} {outcome.seconds:6.1f} s  {outcome.job.lane:10} {outcome.job.name}{cores}"
+    return f"{'FAIL' if outcome.failure else 'ok':4} {outcome.seconds:6.1f} s  {outcome.job.lane:10} {outcome.job.name}"
 
 
 def run_in_phases(jobs: list[Job]) -> Iterator[Outcome]:

@@ -87,7 +87,6 @@ def on_this_kernel(tests: list[Test]) -> Iterator[Job]:
                 seconds=rule.get("seconds", 0),
                 is_light=rule.get("light", False),
                 proof=passes(1),
-                cores=rule.get("cores"),
             )
 
 

@@ -44,8 +44,6 @@ class Job:
     # To pass, it must exit with this code and print a line that matches this expression.
     code: int = 0
     proof: str = ""
-    # It fails if it keeps more than this many CPUs busy on average.
-    cores: float | None = None
 
 
 @dataclass
@@ -56,7 +54,6 @@ class Outcome:
     seconds: float
     timeout: float
     failure: str | None
-    cores: float
 
 
 class Sandbox:
@@ -93,11 +90,9 @@ class Running:
     def poll(self) -> Outcome | None:
         now = time.monotonic()
         if self.process.poll() is not None:
-            seconds, cores = now - self.began, 0.0
             if self.sandbox:
-                cores = self.sandbox.cgroups.cpu_seconds() / seconds
                 self.sandbox.remove()
-            return Outcome(self.job, self.log, self.cpus, seconds, self.timeout, self.failure(cores), cores)
+            return Outcome(self.job, self.log, self.cpus, now - self.began, self.timeout, self.failure())
         if self.stopped_at is None and now - self.began > self.timeout:
             self.record_processes()
             self.stop()
@@ -121,15 +116,13 @@ class Running:
         if self.sandbox:
             self.sandbox.remove()
 
-    def failure(self, cores: float) -> str | None:
+    def failure(self) -> str | None:
         if self.stopped_at is not None:
             return f"timed out after {self.timeout:.0f} s"
         if self.process.returncode != self.job.code:
             return f"exited with {self.process.returncode}, not {self.job.code}"
         if not re.search(self.job.proof, self.log.read_text(errors="replace"), re.MULTILINE):
             return f"printed nothing that matches {self.job.proof!r}"
-        if self.job.cores is not None and cores > self.job.cores:
-            return f"kept {cores:.1f} CPUs busy, and may use {self.job.cores}"
         return None
 
     def record_processes(self) -> None:

@@ -113,7 +113,9 @@ impl<Client> AdmissionLane<Client> {
                 replies.push((write.client, Err(Refusal::Revoked)));
             } else if let Some(first_outcome) = write.key.and_then(|key| committed.recall(key)) {
                 replies.extend(self.settle_one(write, first_outcome));
-            } else if write.is_revoked(draft.ledger()) {
+            } else if write.is_revoked(draft.ledger())
+                || write.key.is_some_and(|key| draft.ledger().recall(key).is_some())
+            {
                 // Its answer depends on whether this entry commits.
                 self.unplanned.push_front(write);
                 break;

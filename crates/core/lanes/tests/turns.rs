@@ -115,6 +115,16 @@ fn a_repeated_write_gets_its_first_answer_without_an_entry() {
 }
 
 #[test]
+fn a_repeat_waits_until_its_first_attempt_has_committed() {
+    let mut leader = Leader::default();
+    let mut lane = AdmissionLane::begin(leader.tenure(), 1);
+    let first = lane.plan(&leader, [write(1), write(1)].into_iter(), empty());
+    assert_eq!(clients(&first.waiting), [1]);
+    let answers = lane.settle(first.waiting, leader.commit(first.draft));
+    assert_eq!(lane.plan(&leader, empty(), empty()).replies, answers);
+}
+
+#[test]
 fn a_write_behind_the_revocation_of_its_token_is_refused_once_that_has_committed() {
     let mut leader = Leader::default();
     let mut lane = AdmissionLane::begin(leader.tenure(), 1);

@@ -95,10 +95,15 @@ impl Planner {
                 Command { by: deferred.by.clone(), ..self.admit(survey, &request, None, None) }
             }
         };
-        // Room comes and goes, as measurements do after a change of leader.
-        if let [Change::Job(JobChange::RefuseRoom { no_room, .. })] = &command.changes[..] {
+        // Room and quota come and go, as measurements do after a change of leader.
+        let lack = match &command.changes[..] {
+            [Change::Job(JobChange::RefuseRoom { no_room, .. })] => Some(no_room.to_string()),
+            [Change::Job(JobChange::RefuseQuota { reason, .. })] => Some(reason.clone()),
+            _ => None,
+        };
+        if let Some(lack) = lack {
             if !is_blocked {
-                draft.push(change(DeferralChange::Block(name, no_room.to_string())));
+                draft.push(change(DeferralChange::Block(name, lack)));
             }
             return !is_blocked;
         }

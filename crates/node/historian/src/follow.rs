@@ -9,7 +9,7 @@ use std::{
 };
 
 use tailbound_history::{Change, File, Manifest, Totals};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Cluster, Historian, RETRY, peers::Peer};
 
@@ -135,9 +135,11 @@ impl<C: Cluster> Historian<C> {
             changes.mark_unchanged();
             let wanted = self.aside(Self::delete_garbage).await;
             if wanted.is_empty() {
+                *self.behind_since.lock() = None;
                 drop(timeout(IDLE, changes.changed()).await);
                 continue;
             }
+            self.behind_since.lock().get_or_insert_with(Instant::now);
             self.update(&mut peers);
             // Files that no peer in reach has must not hold up the rest.
             let mut has_copied = false;

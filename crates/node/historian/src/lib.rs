@@ -80,6 +80,8 @@ pub struct Historian<C> {
     /// The manifests that readers still use, whose files must stay.
     pinned: Mutex<Vec<Weak<Manifest>>>,
     is_whole: watch::Sender<bool>,
+    /// Since when it has had files to copy, without a break.
+    behind_since: Mutex<Option<Instant>>,
 }
 
 impl<C: Cluster> Historian<C> {
@@ -105,6 +107,7 @@ impl<C: Cluster> Historian<C> {
             saved,
             pinned,
             is_whole,
+            behind_since: Mutex::new(Some(Instant::now())),
         })
     }
 
@@ -160,12 +163,14 @@ impl<C: Cluster> Historian<C> {
     }
 
     /// As [`Historian::read`], on this thread. If its `patience` runs out, it answers from the files that it has.
+    /// That counts from when this server fell behind, so that readers in a queue do not each wait it out.
     pub fn read_what_is_here<T>(
         &self,
         patience: Duration,
         answer: impl Fn(&Manifest, &Folder) -> Result<T, Unreadable>,
     ) -> Result<T, Unreadable> {
-        let (manifest, deadline) = (self.pin(), Instant::now() + patience);
+        let manifest = self.pin();
+        let deadline = self.behind_since.lock().unwrap_or_else(Instant::now) + patience;
         loop {
             match answer(&manifest, &self.folder) {
                 Ok(answer) => return Ok(answer),

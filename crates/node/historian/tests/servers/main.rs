@@ -3,7 +3,7 @@
 mod import;
 mod rig;
 
-use std::fs;
+use std::{cell::Cell, fs, time::Duration};
 
 use rig::{JOB, REQUESTS, Rig, eventually};
 use tailbound_feed::WindowQuery;
@@ -95,4 +95,26 @@ async fn the_only_server_goes_on_without_its_damaged_files_and_coverage_says_so(
         windows[0].sketch.count() <= 120 * REQUESTS && windows[0].coverage < 0.5,
         "{windows:?}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_of_a_server_that_is_behind_share_one_wait() {
+    let mut rig = three_servers().await;
+    rig.report(5);
+    rig.until_confirmed().await;
+    for index in 0..3 {
+        rig.stop(index).await;
+    }
+    rig.servers[2].folder = tempfile::tempdir().unwrap();
+    rig.start(2);
+    let tries = || {
+        let tries = Cell::new(0);
+        let read = rig.historian(2).read_what_is_here(Duration::from_millis(200), |manifest, files| {
+            tries.set(tries.get() + 1);
+            manifest.excerpt(EPOCH..EPOCH + 5, None, files)
+        });
+        read.map(|_| tries.get()).unwrap()
+    };
+    assert!(tries() >= 2);
+    assert_eq!(tries(), 2, "one with every file, and one with those that are here");
 }
