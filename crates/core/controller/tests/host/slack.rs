@@ -64,3 +64,18 @@ fn near_misses_of_a_services_own_hold_no_job_for_good() {
         assert!(speed > 0.95, "seed {seed}: {speed}");
     }
 }
+
+#[test]
+fn a_tail_that_only_comes_near_its_target_costs_no_work() {
+    for seed in 1..=SEEDS {
+        let mut world = World::new(seed, 300.0);
+        world.median = 0.2;
+        let job = world.add(CPU, 0.0);
+        world.run(20.0);
+        for (millis, seconds) in [(7, 0.2), (0, 6.0)].repeat(20) {
+            world.delay = std::time::Duration::from_millis(millis);
+            assert!(world.run(seconds)[&job] > 0.999, "seed {seed}");
+        }
+        assert!(world.windows.values().all(|(_, late)| *late == 0));
+    }
+}
