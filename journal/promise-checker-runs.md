@@ -204,3 +204,26 @@ One whole run with all drills, on ace46ba9, at a load of over 100 on the machine
 | `floor_ends` | Twice, all five hogs ran slowly 6 to 10 s after the floor was lifted, with no event | Not traced. Compilers may have taken that CPU, and batch work yields to them |
 | `proven_rates` | 28 a second was proven, and no second had over 27 | Not traced. The product may add up replicas' different seconds, which would explain run 2 above as well |
 | `miss_bounds` | It held in 280 periods, and wants 300 | The checker. It now reads periods of 5 s at the end, which no run has tried |
+
+## What became of those failures
+
+Their records were gone, so the causes were read from the code. Each fix has a seeded test in the planner that fails without it.
+
+| Check | Cause | Outcome |
+|---|---|---|
+| `backoff` | [LST-25](bugs/LST-25.md) | Fixed |
+| `deploys` | A drain waited for a proven replica in the place, and a successor that a restart has outdated fills none | Fixed. Such a successor counts while it serves |
+| `proven_rates` | The total added up each replica's mean over its own seconds with requests. An idle replica's mean stands still, so traffic that moved counted twice | Fixed. Each replica gives its least mean over five seconds, at every offset by which hosts may differ. The check now counts only seconds that were answered within the targets |
+| `endpoints` | The manual had promised "proven", and the product went by an estimate | The product now goes by the proven rate, and the word is back. The excuse needs that rate, and an outage of all relays in the last 11 s. The cost: in a doubtful silence, a job that has never shown spare capacity keeps a dead replica listed until its stand-in is ready |
+| `coverage_returns` | At a step back, a server forgets who closed the last seconds, and expects them again. A host that never heard of the step never repeats them | Left to the [agreed history](agreed-history.md) |
+| `floor_ends` | Not traced | The witness now notes the hogs' limits, so the next failure will show whether they were held or only short of CPU |
+
+## Seed 383254
+
+One whole run with those fixes and all drills, on six quiet CPUs. It had 115 faults. The six checks above held, and all 133 forgeries were caught. **It failed three others.**
+
+| Check | What it saw | Cause | Outcome |
+|---|---|---|---|
+| `batch` | A task was killed by signal 9 before it ran, as its host's keeper was to be killed | The checker. That host alone never lost its keeper. A task has the keeper's command line until it starts, so the fault most likely killed the task | The fault takes the oldest such process. No run has tried that |
+| `minority` | A `restart` got 400, since the job's latest version had failed and was being rolled back | The checker's client takes `failed` for the end of a rollout, and the check allows no 400. The manual does not name this refusal | Open. The check stands |
+| `miss_bounds` | Two periods had a coverage of 1, and a most of 400 misses where none had missed | Probably the check. Both begin as a rebooted host's only replica starts, and 400 is what one unreachable second adds. The record lacks `unreachable_seconds` | Open. The check stands |

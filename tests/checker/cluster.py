@@ -245,12 +245,13 @@ class Cluster:
         return found
 
     def helper(self, name: str, command: str) -> int | None:
-        """The process on that host that runs this subcommand."""
+        """The process on that host that runs this subcommand. A task has its keeper's command line until it starts, so the oldest counts."""
+        found = []
         for pid in self.members(name):
             with contextlib.suppress(OSError):
                 if command.encode() in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0"):
-                    return pid
-        return None
+                    found.append((int(Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()[19]), pid))
+        return min(found)[1] if found else None
 
     def wipe_processes(self, name: str) -> None:
         """Ends everything on a host, and removes that host's own cgroups, as a reboot does."""
