@@ -38,6 +38,7 @@ The cell was given the size that it named, the promises were raised, and open-lo
 
 In C the clients had bad seconds on six hosts too, and reservations rose by 27% during the run at the same traffic, while compilers filled the machine. In the next 25 s, on the same three hosts, 2 of 22,792 requests were late.
 That points at the machine, but does not prove it. A forecast goes by the costs measured so far, and leaves no slack for hosts that turn slower.
+A fourth cell, of three hosts with one to spare, is void: it shared its CPUs with compilers, and both promises were broken before any change. So no real run has yet shown a cell holding after it gave up hosts.
 
 ### Time
 
@@ -59,7 +60,9 @@ The leader made forecasts without a pause in three periods, which alternated wit
 | Alone | 44, 34, 16 | 195, 116, 63 |
 | Beside forecasts | 34, 27, 37 | 222, 80, 144 |
 
-No delay stands out from that noise. But **the forecasts took 9.7 to 12.9 s there, against a goal of 5 s.** A release build has not been timed.
+No delay stands out from that noise. But **the forecasts took 9.7 to 12.9 s there, against a goal of 5 s.**
+After the last step, one server with as many hollow hosts on four saturated CPUs took 9.8 to 19 s in eight forecasts. The four whose CPU time was read used 4.8 to 7.1 s of it.
+Its admissions had a p50 of 39 and 38 ms alone, and 37 and 48 ms beside forecasts. A release build has not been timed.
 
 ## The savings
 
