@@ -16,7 +16,7 @@ const MAX_SERVERS: usize = 7;
 const MAX_PROCESSES: usize = 500;
 /// Each has a connection of its own, and a process may open only so many files.
 const HOLLOW_PER_PROCESS: usize = 5_000;
-const MAX_HOLLOW: usize = 130_000;
+const MAX_HOLLOW: usize = 100_000;
 
 /// What the names of hollow hosts start with.
 pub(crate) const HOLLOW: &str = "hollow";
