@@ -14,7 +14,7 @@ use std::{
 use tailbound_model::Mono;
 use tailbound_routing::{Attempt, Counting, Ending, Loads, Outcome, Surplus, Ticket, Wait};
 use tailbound_transport::clock;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, error::Elapsed, timeout, timeout_at};
 
 use crate::{
     dispatch::Dispatched,
@@ -327,6 +327,20 @@ async fn holding<F: Future>(
     work.await
 }
 
+/// Awaits `work` until `due`, and then for as long as the proxy itself was held up, to at `most` this
+/// time. It has yet to read the answer, or even to write the request, and hedges and complaints would
+/// only put it further behind.
+async fn patiently<F: Future + Unpin>(
+    mut work: F,
+    due: Instant,
+    most: Duration,
+) -> Result<F::Output, Elapsed> {
+    match timeout_at(due, &mut work).await {
+        Err(_) if due.elapsed() > TIMER_SLACK => timeout(due.elapsed().min(most), work).await,
+        outcome => outcome,
+    }
+}
+
 /// Dropping the attempts that have lost cancels them.
 async fn race<E: Errand>(pending: &Pending<'_, E>) -> Result<(Chosen, E::Answer), Failure> {
     let &Pending { service, errand, .. } = pending;
@@ -366,20 +380,12 @@ async fn race<E: Errand>(pending: &Pending<'_, E>) -> Result<(Chosen, E::Answer)
             let soon = (next == Some(Attempt::Hedge)).then(|| began.elapsed() / 3);
             wait = soon.map_or(ASK_AGAIN, |soon| soon.min(ASK_AGAIN));
         }
-        let mut next_at = next.map(|_| now + wait);
-        let mut is_excused = false;
+        let next_at = next.map(|_| now + wait);
         loop {
             let wake_at = next_at.map_or(look_at, |at| at.min(look_at));
             let ended = poll_fn(|context| attempts.poll_next(context, &permits));
-            let Ok((chosen, outcome)) = timeout_at(wake_at, ended).await else {
+            let Ok((chosen, outcome)) = patiently(ended, wake_at, wait).await else {
                 if wake_at < look_at {
-                    // The proxy itself was held up, and has yet to read the answer or even to write the
-                    // request. Hedges and complaints would only put it further behind.
-                    let lost = wake_at.elapsed();
-                    if !std::mem::replace(&mut is_excused, true) && lost > TIMER_SLACK {
-                        next_at = Some(Instant::now() + wait.min(lost));
-                        continue;
-                    }
                     break;
                 }
                 look_at = Instant::now() + OVERDUE_POLL;

@@ -105,7 +105,10 @@ fn is_pinned(job: &Job) -> bool {
     job.has_volumes() && job.current.replicas == 1
 }
 
-fn pinned_to(survey: &Survey, host: &Host) -> usize {
+fn pinned_beside(survey: &Survey, host: &Host, job: &Job) -> usize {
+    if !is_pinned(job) {
+        return 0;
+    }
     let holders = host.tasks.values().filter(|task| task.volume.is_some());
     holders.filter(|task| survey.ledger.job(task.job).is_some_and(is_pinned)).count()
 }
@@ -146,18 +149,16 @@ pub(crate) fn choose_hosts(
     search: Query,
 ) -> (Vec<(HostId, u32)>, Option<NoRoom>) {
     let Query { job, count, .. } = search;
-    let zone_of = |host: &Host| zone_of(job, host);
     let mut zones: BTreeMap<Option<String>, Zone> = BTreeMap::new();
     let mut held: BTreeMap<HostId, u32> = BTreeMap::new();
     // `job` predates the grants that this decision has made so far, such as a rollout's heirs.
     let staffed = survey.ledger.job(job.id).unwrap_or(job);
     for (_, host) in survey.ledger.tasks_of(staffed).filter(|(task, _)| job.is_current(task)) {
         *held.entry(host.id).or_default() += 1;
-        zones.entry(zone_of(host)).or_default().replicas += u32::from(host.is_open());
+        zones.entry(zone_of(job, host)).or_default().replicas += u32::from(host.is_open());
     }
 
-    let mut misses = Misses::default();
-    let mut candidates = Vec::new();
+    let (mut misses, mut candidates) = (Misses::default(), Vec::new());
     let least = if job.spec().spread.is_some() { SPREAD_SAMPLE } else { SAMPLE };
     let mut wanted = least.max(2 * count as usize);
     let (exposed, mut roomy) = (survey.exposure_of_service(staffed), 0);
@@ -186,12 +187,13 @@ pub(crate) fn choose_hosts(
                     is_ample,
                     takes_port,
                     is_for_writers: gathers && survey.bears_writers(host),
-                    pinned: if is_pinned(job) { pinned_to(survey, host) } else { 0 },
+                    pinned: pinned_beside(survey, host, job),
                     replicas,
                     added: 0,
                     size: job.size().memory,
                 };
-                zones.entry(zone_of(host)).or_default().best.push(candidate.rank(candidates.len()));
+                let rank = candidate.rank(candidates.len());
+                zones.entry(zone_of(job, host)).or_default().best.push(rank);
                 candidates.push(candidate);
                 wanted -= usize::from(replicas == 0 && wanted > 0);
                 roomy += u32::from(replicas == 0 && job.size().memory <= host.spare_memory());
