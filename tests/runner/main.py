@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import dataclasses
 import os
 import re
 import shutil
@@ -15,6 +16,7 @@ from pathlib import Path
 
 import plan
 import pool
+import speed
 from pool import Job, Outcome
 
 LANES = ["lint", "core", "cluster", "peers", "faults", "cgroup-v2", "known-bugs"]
@@ -46,9 +48,17 @@ def line(outcome: Outcome) -> str:
     return f"{'FAIL' if outcome.failure else 'ok':4} {outcome.seconds:6.1f} s  {outcome.job.lane:10} {outcome.job.name}"
 
 
+def with_its_power(job: Job) -> Job:
+    if not job.needs_power:
+        return job
+    cpus = speed.equivalent(job.cpus)
+    print(f"{job.name} gets {cpus} of this machine's CPUs, for {job.cpus} of the reference speed.", flush=True)
+    return dataclasses.replace(job, cpus=cpus)
+
+
 def run_in_phases(jobs: list[Job]) -> Iterator[Outcome]:
     for phase, at_once in PHASES.items():
-        if own := [job for job in jobs if job.phase == phase]:
+        if own := [with_its_power(job) for job in jobs if job.phase == phase]:
             began = time.monotonic()
             with contextlib.closing(pool.run(own, LOGS, at_once)) as outcomes:
                 for outcome in outcomes:

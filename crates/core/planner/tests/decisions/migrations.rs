@@ -1,7 +1,7 @@
 //! Services that follow other jobs, and batch jobs that follow services.
 
-use tailbound_ledger::{DeferredState, JobState, Outcome, Rollout};
-use tailbound_model::RunState;
+use tailbound_ledger::{DeferredState, JobState, Outcome, Rollout, Setting};
+use tailbound_model::{Millicores, RunState};
 use tailbound_planner::Request;
 
 use crate::world::{IDLE, Program, World, submit};
@@ -168,6 +168,20 @@ fn a_version_that_could_not_start_is_refused_at_once_and_one_whose_room_has_gone
     world.request(Request::Stop { job: "hog".parse().unwrap() });
     world.run(20);
     assert_eq!(world.ready("web").len(), 1);
+}
+
+#[test]
+fn a_version_whose_quota_has_gone_waits_for_it() {
+    let mut world = world();
+    world.set_team("pay", &[Setting::Cpu(Some(Millicores(2000)))]);
+    world.accept("web one; team = 'pay'; class = 'reserved'; cpu = 2; after = ['migrate']");
+    world.accept("hog store; team = 'pay'; class = 'reserved'; cpu = 2");
+    world.accept("migrate ok; team = 'pay'; tasks = 1");
+    world.run(20);
+    assert!(wait_of(&world, "pay/web").contains("quota"), "{}", wait_of(&world, "pay/web"));
+    world.request(Request::Stop { job: "pay/hog".parse().unwrap() });
+    world.run(20);
+    assert_eq!(world.ready("pay/web").len(), 1);
 }
 
 #[test]

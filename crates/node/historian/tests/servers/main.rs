@@ -109,10 +109,11 @@ async fn readers_of_a_server_that_is_behind_share_one_wait() {
     rig.start(2);
     let tries = || {
         let tries = Cell::new(0);
-        let read = rig.historian(2).read_what_is_here(Duration::from_millis(200), |manifest, files| {
-            tries.set(tries.get() + 1);
-            manifest.excerpt(EPOCH..EPOCH + 5, None, files)
-        });
+        let read =
+            rig.historian(2).read_what_is_here(Duration::from_millis(200), |manifest, files| {
+                tries.set(tries.get() + 1);
+                manifest.excerpt(EPOCH..EPOCH + 5, None, files)
+            });
         read.map(|_| tries.get()).unwrap()
     };
     assert!(tries() >= 2);
