@@ -32,7 +32,7 @@ A tmpfs was not used for the disk, since the agent treats a tmpfs `/tmp` differe
 
 Two tests in `hosts/stalls.rs` wait 47 and 49 s of their 90 for a replica to leave a host whose agent is stuck. That time is made of the product's own timers: a stuck agent goes on reporting for 30 to 35 s, and its host is given up some seconds later.
 
-The longest fault runs use 536 and 664 s of their 900, nearly all of it in outages of fixed length. One waited 26 s of 60 for its bulky writes, which was not traced.
+The longest fault runs use 536 and 664 s of their 900, nearly all of it in outages of fixed length. One waits 26 s of 60 for its bulky writes, mostly in pauses after it has tried the server that is down.
 
 ## Failures traced since
 
@@ -50,16 +50,29 @@ The product was right to doubt a request whose bounds lay on both sides of its t
 **Fault runs on a machine with a load of over 100.** Four runs of the first quarter and one short run failed while compilers shared their CPUs. In the short run, other programs had 98% of the one CPU on which a batch task waited to start.
 The quarters broke the checks of failed requests, figures and history, or had no samples of a hog, and their recorders stalled for up to 1.4 s. Starvation is inferred for those. The same quarter passed on CPUs of its own.
 
-**A 429 after a long split.** The last quarter failed its `refusals` check once, with all 32 CPUs busy. When the five-minute split healed, the returning server released about 150 reads that had waited for the leader, while it took in the history that it had missed.
-They were answered in bursts, with gaps of up to 0.25 s, and one waited over 2 s for a reader thread. Each read of a job takes the history's lock on such a thread, which is the likely cause. Reads that need no lock paused too, so a shortage of CPU may be instead. It is not fixed, and the check is unchanged. [The new history](agreed-history.md) has no such backlog.
+**A 429 after a long split.** When the five-minute split healed, the returning server released about 150 reads that had waited for the leader, and some waited over 2 s for a reader thread.
+With the old history, each read took its lock on such a thread, which was the likely cause. We expected [the new history](agreed-history.md) to end that, and it was worse: 42 reads got 429.
+Each slept on its thread for up to 0.5 s, for files that the server was still copying. That wait now counts from when the server fell behind, so all readers share it.
 
-**The recovery run was short of CPU again** ([LCI-2](bugs/LCI-2.md)). On eight CPUs, the promises of its first four clusters did not hold again within 120 s, and API calls slowed from 17 to 400 ms. The overloaded services then started threads until the machine had no process ids left, which failed every test beside it.
-A repeat, alone, had not finished those four after 150 s, where they take about 65. Three runs side by side, on eight CPUs each, were as slow: this build, one without the new sizing, and 064f6d78, which had passed twice. None had idle CPU.
-So that machine was probably too slow for eight CPUs, and whether the newer builds also cost more was not measured. We gave the run 16 CPUs, and undid that: a second model found that it could then hide a doubling of the product's CPU time. The test is unchanged, so a slow machine can still fail it.
-Two more runs, each alone on a cleaned machine, were stopped after 165 to 175 s with their first four clusters unfinished. By then a full build took 7.5 minutes, against 3.6 two hours before. The run has not passed since the sizing, the shedding and the other changes were merged, though it passed on two of their branches.
-A profile was flat: the agents' `guard` threads took 17%, and the kernel about 40%, with `tcp_diag_dump` at 4.6%. The next step is to compare the CPU time of this build and 064f6d78, each alone.
+**The recovery run is short of CPU on a slow machine** ([LCI-2](bugs/LCI-2.md)). Its promises then do not hold again within 120 s, and the overloaded services start threads until the machine has no process ids left.
+We suspected a regression, and there was none. Side by side on a fast machine, 064f6d78, which passed, and 95cca7e7, which failed, each kept 5.2 to 6.0 of their eight CPUs busy. A machine that ran the deterministic tests 1.75 times more slowly failed it, and so did one with 30 to 70% of stolen time.
+
+| Tried | Result |
+|---|---|
+| The witness keeps cgroup files open, and each host has its own table of sockets | 0.4 CPUs less. Kept |
+| Optimisation level 2 | 0.6 CPUs less, for a longer build. Not kept |
+| Idle-priority loops that keep the CPUs awake | As much time was stolen |
+| 16 CPUs | Rejected by a second model: it could hide a doubling of the product's CPU time |
+| 16 CPUs, and at most 8 busy on average | Rejected by another: the limit no longer held at every moment |
+| More CPUs in proportion to a yardstick's wall time | Rejected by a third: one stray process doubled the allowance |
+| The same, on that reader's conditions | Kept |
+
+The run now gets the computing power of eight reference CPUs. The yardstick is compiled, and its least CPU time counts. A machine must be 1.25 times slower to give any more CPUs, it gives 16 at most, and the run fails if the yardstick is clearly faster afterwards.
+On more and slower CPUs there is less contention than on eight. No slow machine has tried this, and stolen time can still fail the run.
 
 **A test of shared memory** failed once, while 30 GB of other tmpfs files were being freed. The agent reads the whole machine's shared memory, so that is the likely cause.
 
-**Two more fault runs failed on that slow machine,** side by side, and neither is traced. The second quarter gave up on its bulky writes after 60 s, which usually take about 25. The short run had one second at a coverage of 0.996 after `depot-power-loss`.
+**Two more fault runs failed on that slow machine,** side by side. The second quarter gave up on its bulky writes, since [admission collapsed](overtaken-refusals.md). The short run had one second at a coverage of 0.996 after `depot-power-loss`, which is not traced.
 That looks like the second at 0.995 above, but this build also calls three more kinds of request unknown, so rule those out first.
+
+**The first and third quarters** failed on the slow machine too, and their output was cut off. Both then passed on four CPUs of which a real-time program took 35%, so they are not traced. A run now ends with the first lines of each failure.

@@ -49,10 +49,10 @@ def line(outcome: Outcome) -> str:
 
 
 def with_its_power(job: Job) -> Job:
-    if not job.needs_power:
+    if not job.power:
         return job
-    cpus = speed.equivalent(job.cpus)
-    print(f"{job.name} gets {cpus} of this machine's CPUs, for {job.cpus} of the reference speed.", flush=True)
+    cpus = speed.equivalent(job.power)
+    print(f"{job.name} gets {cpus} of this machine's CPUs, for {job.power} of the reference speed.", flush=True)
     return dataclasses.replace(job, cpus=cpus)
 
 
@@ -62,6 +62,8 @@ def run_in_phases(jobs: list[Job]) -> Iterator[Outcome]:
             began = time.monotonic()
             with contextlib.closing(pool.run(own, LOGS, at_once)) as outcomes:
                 for outcome in outcomes:
+                    if outcome.job.power and not outcome.failure and speed.was_too_many(len(outcome.cpus), outcome.job.power):
+                        outcome.failure = "got too many CPUs, since the machine became faster"
                     yield outcome
                     if outcome.failure and phase == "deterministic":
                         return

@@ -87,7 +87,7 @@ def on_this_kernel(tests: list[Test]) -> Iterator[Job]:
                 seconds=rule.get("seconds", 0),
                 is_light=rule.get("light", False),
                 proof=passes(1),
-                needs_power=rule.get("power", False),
+                power=rule["cpus"] if rule.get("power") else None,
             )
 
 

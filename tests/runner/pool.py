@@ -44,8 +44,8 @@ class Job:
     # To pass, it must exit with this code and print a line that matches this expression.
     code: int = 0
     proof: str = ""
-    # Its `cpus` stand for an amount of computing power, so a slower machine gives it more of them.
-    needs_power: bool = False
+    # It is to have the computing power of so many reference CPUs, so a slower machine gives it more.
+    power: int | None = None
 
 
 @dataclass

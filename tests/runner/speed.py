@@ -1,29 +1,40 @@
-"""Tells how much slower this machine's CPUs are than those on which the tests' CPUs were chosen.
-
-It times fixed work that runs none of the product, half in the kernel, as a cluster's is.
-"""
+"""Tells how much slower this machine's CPUs are than those on which the tests' CPUs were chosen."""
 
 import os
 import subprocess
-import sys
-import time
+import tempfile
+from pathlib import Path
 
-WORK = "import os\nfor _ in range(200_000): os.stat('/proc/self/stat'), sum(range(100))"
-# Eight copies of the work take this long on an idle AMD EPYC VM, where the recovery run keeps 5 to 6 CPUs busy.
-REFERENCE_SECONDS = 1.15
-# The fastest counts, so that a passing stall earns no CPUs.
+# The yardstick's CPU time on an idle AMD EPYC VM, where the recovery run keeps 5 to 6 CPUs busy.
+REFERENCE_SECONDS = 1.1
 TRIALS = 5
+# A smaller difference in speed may be noise.
+TOLERANCE = 1.25
+SLOWEST = 2.0
 
 
-def trial(cpus: list[int]) -> float:
-    began = time.monotonic()
-    for process in [subprocess.Popen(["taskset", "--cpu-list", str(cpu), sys.executable, "-IBS", "-c", WORK]) for cpu in cpus]:
-        process.wait()
-    return time.monotonic() - began
+def slowness(cpus: int) -> float:
+    """Runs the yardstick on so many CPUs at once. Only the least CPU time counts, so a stall or a neighbour earns nothing."""
+    with tempfile.TemporaryDirectory() as folder:
+        program = f"{folder}/yardstick"
+        subprocess.run(["rustc", "-O", "--edition=2024", "-o", program, Path(__file__).with_name("yardstick.rs")], check=True)
+        seconds = []
+        for _ in range(TRIALS):
+            chosen = sorted(os.sched_getaffinity(0))[:cpus]
+            for pid in [os.posix_spawnp("taskset", ["taskset", "--cpu-list", str(cpu), program], os.environ) for cpu in chosen]:
+                _, status, usage = os.wait4(pid, 0)
+                if status:
+                    raise RuntimeError("the yardstick failed")
+                seconds.append(usage.ru_utime + usage.ru_stime)
+    return min(seconds) / REFERENCE_SECONDS
 
 
 def equivalent(cpus: int) -> int:
     """How many of this machine's CPUs do at most the work of so many reference ones. It is never fewer."""
-    allowed = sorted(os.sched_getaffinity(0))
-    slowness = min(trial(allowed[:cpus]) for _ in range(TRIALS)) / REFERENCE_SECONDS
-    return max(cpus, min(int(cpus * slowness), len(allowed)))
+    slower = min(slowness(cpus), SLOWEST)
+    return cpus if slower < TOLERANCE else max(cpus, min(int(cpus * slower), len(os.sched_getaffinity(0))))
+
+
+def was_too_many(given: int, cpus: int) -> bool:
+    """Whether the machine is now clearly faster than it seemed when `given` CPUs were taken for `cpus` reference ones."""
+    return given > cpus and given > cpus * slowness(cpus) * TOLERANCE
