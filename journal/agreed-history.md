@@ -1,6 +1,6 @@
 # A history that servers agree on
 
-**State.** Servers run it, and the old history is deleted. It has not been measured at scale. [What remains](#what-remains) lists the rest.
+**State.** Servers run it, and the old history is deleted. At 50,000 hosts it [does not yet heal after a failover](the-agreed-history-at-scale.md). [What remains](#what-remains) lists the rest.
 
 **Problem.** Up to release 0.5, each server counted every bundle by itself, and hosts kept a delta until all servers had it. A server that fell behind copied a peer's
 whole memory, and got the rest from hosts, unmerged. A resent second cost it about twenty times a live one, so at 50,000 hosts it
@@ -117,16 +117,23 @@ The synthetic hosts vouch for their seconds at once. Real ones send many vouches
 
 The machine's load was 50 to 180 on 32 CPUs throughout, so no run says anything about speed.
 
-### Before it is merged
+### The second reading
 
-1. **Run every lane.** About 300 of the 514 jobs of `cluster` and `peers` have never run on this history, nor most crates' own tests, `lint` beyond Clippy, `known-bugs` or three of the six fault runs.
-   A seal is a log entry each second while there are hosts, which may disturb a test that expects a quiet log.
-2. **Trace two findings of the failed fault run** (seed 2), which its second run did not have. After `depot-power-loss`, 3,138 requests to the services failed. After `host-cut`, a hog had too few samples to be judged. Neither reads the history, and the machine was overloaded, but that is no proof.
-3. **The promise checker** has not run. In `tests/checker/promises.md`, "every server" must become "a majority".
-4. **Tests that went with the old history and have no like yet:** a full disk on a real small mount with three servers, a leader that hands over for it, a restore that keeps the folder's history, and an agent of 0.5 against the new leader, which only the runs by hand cover.
-   `feed/tests/feed/owing.rs` is covered by `planner/tests/decisions/lives.rs` and `history/tests/history/lone.rs`. The simulator's history has ideal disks, and its ledger stays at version 1, so it keeps no ended lives.
-5. **Someone who did not write it should check the changed tests** in `feed/tests/feed`. The seconds on both sides of an agent's restart now expect its tasks twice, so two hosts give a coverage of 2/3 where they gave 1/2 or 1.
-   Two tests now go on closing idle seconds, since only a later delta shows that one was lost. Two that asked for a coverage equal to the share counted now ask for at most that.
+A model that did not write the history read it and its changed tests, and then ran these.
+
+| Check | Result |
+|---|---|
+| The `core` lane, with the simulator | All 2,088 passed |
+| The `cluster` and `peers` lanes | 518 of 519. The other met the limit in [TD-4](bugs/TD-4.md), since other programs kept 35 GB in a tmpfs |
+| Rolling upgrades from 39a60e16, servers first and servers last (`tests/upgrade.rs`) | Every server counted every span after each stage, in one run of each |
+| Three servers on small disks, of which the leader's fills; each server's folder emptied or replaced by an old one; a restore (`peers/shown_history.rs`) | Passed |
+| A step of the servers' clocks that no host hears, which halved the old history's coverage | Coverage returns to 1 |
+
+One changed test asked only that coverage be at most the share counted, which 0 would pass. It now asks for that share again, within rounding.
+The splits' tests keep the weaker form in mid-run, and end on exact windows. A coverage of 2/3 beside an agent's restart is sound, since both hosts have vouched for those seconds.
+
+The simulator's history has ideal disks, and its ledger stays at version 1, so it keeps no ended lives.
+Two findings of the first fault run (seed 2) were never traced: 3,138 failed requests after `depot-power-loss`, and a hog with too few samples after `host-cut`.
 
 ### Known gaps
 
@@ -138,5 +145,4 @@ The machine's load was 50 to 180 on 32 CPUs throughout, so no run says anything 
 
 ### Then
 
-**Measure** with synthetic top relays before real servers, in an optimised build. None of the goals for 50,000 hosts has been measured on real servers. The leader's cost is the next limit.
-Half of what it writes is books, which could be written whole only every few seconds. A seal comes 0.6 s into each second, so a large cell's deltas may miss it, wait a second longer, and be spilled to their hosts' disks.
+Half or more of what the leader writes is books, which could be written whole only every few seconds. A seal comes 0.6 s into each second, so a large cell's deltas may miss it, wait a second longer, and be spilled to their hosts' disks.
