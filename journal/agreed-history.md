@@ -130,13 +130,15 @@ A model that did not write the history read it and its changed tests, and then r
 | A step of the servers' clocks that no host hears, which halved the old history's coverage | Coverage returns to 1 |
 
 One changed test asked only that coverage be at most the share counted, which 0 would pass. It now asks for that share again, within rounding.
-The splits' tests keep the weaker form in mid-run, and end on exact windows. A coverage of 2/3 beside an agent's restart is sound, since both hosts have vouched for those seconds.
+The splits' tests keep the weaker form in mid-run, and end on exact windows. It took a coverage of 2/3 beside an agent's restart for sound, and a third reader showed that it is not: see the gaps below.
 
 The simulator's history has ideal disks, and its ledger stays at version 1, so it keeps no ended lives.
 Two findings of the first fault run (seed 2) were never traced: 3,138 failed requests after `depot-power-loss`, and a hog with too few samples after `host-cut`.
 
 ### Known gaps
 
+- In an agent's last second and its successor's first, a task that the host has vouched for counts as measured and as missing. With k such tasks of n, coverage is n/(n+k) where it should be (n-k)/n.
+  A query cannot correct that, since a hole does not say whether its host closed the second. Holes need that mark.
 - Until the last server is upgraded, an upgraded one shows no latency in `status` or `/metrics`, refuses `/incidents`, and as leader sees no service in breach when it places batch work. The same holds for the last while a majority's disks are full. Floors work in both cases.
 - The import needs as much free room as `history.redb` takes, and waits for it. Seconds that the old history had charged to a silent host keep a low coverage when that host delivers them.
 - What was on its way through a relay that died arrives after about 5 s, where it took 2.
