@@ -77,6 +77,8 @@ An essay is true of the time when it was written, and a later one may replace it
 
 ## Placing batch work
 
+- [Capping every host's writers for a service that shares their disk](shared-disks.md)
+- [Limits that cost batch work and saved no window](limits-with-a-reason.md)
 - [Placing batch work once](placing-once.md)
 - [Moving batch work to where it does no harm](placement-by-harm.md)
 - [Placing batch work by each service's budget](placing-by-budget.md)
@@ -104,6 +106,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [A rollback leaves the number of replicas alone](rollbacks-keep-the-count.md)
 - [A proxied call gives what a direct one would](proxied-and-direct-calls.md)
 - [Sharing a proxy's places and memory](proxy-admission.md)
+- [Why every service was late in the same second](late-together.md)
 - [Refusing a surge, and routing by true load](surges.md)
 
 ## Hosts and tasks
