@@ -35,6 +35,14 @@ Two things were nearly missed:
 - **Being marked lost withdrew endpoints too,** one host every 10 s while a relay that served half the fleet stayed down. A
   lost host's endpoint now stays while its silence is doubtful and the promise needs it.
 
+## When hosts return
+
+- A replica may have died while its host was silent. So if any of the host's tasks changed meanwhile, its endpoints are listed
+  again only once the servers have committed its report.
+- After half of the fleet or more was silent, hosts come back one by one. So the last hosts' silence counts as their own only
+  once no other host has come back for 7 s.
+- Proxies back off when their polls fail. So after a leader outage, deploys and drains wait before they stop ready replicas.
+
 ## Measured
 
 Local clusters of three servers (one in the last two rows), two relays and four hosts on a shared machine, so these are
