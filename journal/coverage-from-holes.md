@@ -51,3 +51,26 @@ A service with no spans rested on them until its first request, so its start-up 
 Its ports now vouch for the half minute before that request (878b654).
 
 One case still sticks: a gap is charged by job and not by host, so a task that ends while a server is down for over 50 s stays missing in the rest of that gap, unless the server copies a peer.
+
+## When a task counts as missing
+
+`coverage` is the share of a service's tasks whose requests a window holds. Where it cannot tell, it understates, and it returns to 1 once
+everything has arrived. Requests and spans each have their own.
+
+| Case | Its tasks count as missing |
+|---|---|
+| A host has not reported a second, and the seconds before and after it | From each task's placement until its end is logged. If the host was given up, that is until it returns or `host forget`. Only that host's own report fills the hole |
+| A window has seconds that have just ended, or are still to come | In those seconds |
+| An agent restarts, or pauses for over 5 s | From the last second that it reported until a second or two after each task's ports are watched again. If spans count its requests, until its exporters have surely tried again: as long as the agent was away, between 10 and 144 s |
+| Some of a task's requests are unknown | By their share of its requests in that second |
+| Its agent may not read packets, and it listens but has sent no span | Until one comes, which covers the two minutes before |
+| A task is timed by its spans, and they may still be on their way | Until one from a later second has come, and the longest delay of the last minute has passed: 3 s at most |
+| Such a task's spans come over 2.5 s late, it is busy and silent for that long, or its agent pauses for 1 to 5 s | Until spans have come from later seconds, by as long as the delay was. For good if that takes over a minute |
+| A late task's SDK may have dropped spans | For good, in the seconds that were waiting |
+
+An SDK may have dropped spans if its busiest recent second, times the delay and up to 2 s more, would fill `OTEL_BSP_MAX_QUEUE_SIZE`.
+Spans that are not requests count at their average share. The same goes if the task restarted, if an export was rejected, if its agent paused for over 5 s, or if a busy task left a second without spans.
+
+In the last second before an agent's restart and the first after it, coverage is below 1 but can be too high.
+A window can still grow at a coverage of 1 if a task that looks idle holds its spans for over 3 s, or if one of a task's several exporters is later than any has been for a minute.
+A queue that is made smaller in code can overflow unseen.
