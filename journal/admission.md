@@ -133,3 +133,31 @@ hot hosts in 12 runs. In those runs the hot hosts' data may also have been over 
   Python's start-up made the first look busy with no spans. Another run stopped at one cold request that took 98% of its target. Neither bars a host now.
 - The wait before a shrink starts again whenever the mean rate doubles. If traffic begins halfway through a window, that can be 25 s late.
 - A greedy neighbour has [its own page](overruns.md).
+
+## When a neighbour's tail counts
+
+A service's bad tail always bars a replica that would bring the host's committed work to over 70% of its CPU. Short of that, it depends on
+whether the service *waits* (it uses little CPU for the time that its requests take, and no disk), and on whether the trouble is *everywhere* (most of its replicas on other hosts have it too).
+For a spike, the replicas that served at the time count, even if they have ended since.
+
+| The service's trouble | Does not bar a new promise if | Does not bar a replacement, a deploy or growth if |
+|---|---|---|
+| Its tail is bad now | It waits, and that is everywhere | It waits. Or it uses no disk, and is saturated or bad everywhere |
+| One spike | It was everywhere. Or it waited, while another service on the host held | Always |
+| Spikes that recur | It waited, and they were everywhere or another service on the host held | Always |
+| It answers with errors, but in time | Always | Always |
+
+So a broken service, a slow route or a slow dependency closes no hosts, and two overloaded neighbours can both grow. A spike of a service's only replica, alone on its host, still closes that host.
+So does a spike from before the leader's process started.
+
+## Large deploys
+
+Services of thousands of replicas are planned one at a time, so several that deploy at once wait for each other. Small jobs wait only while one is applied.
+These are three runs of `tailbound lab scale api --hosts 4000 --seconds 5 --snapshots 0 --samples 1 --operations --deploys 4` on [the second release](../docs/performance.md#the-measured-build).
+The hosts are simulated, and share 16 cores of a busy virtual machine with the servers.
+
+| Answered | Milliseconds |
+|---|---|
+| 500 small jobs a second while the four largest services restart and roll back, p99 | 53, 40, 46 |
+| The last of those four restarts | 499, 519, 500 |
+| 900 services, from about 3,700 replicas down, submitted eight at a time, p99 | 150, 187, 160 |
