@@ -93,3 +93,16 @@ starved event loop lengthens those spans too.
 
 A proxy or a PHP worker connects for each request. Its socket was gone between the reading of the task's descriptors and the listing, so without spans it was never found. Any connection of the
 task's user now counts, if no other job on the host has that user (8e0530f).
+
+## How well it works
+
+Tailbound usually identifies the harmful batch job within 5 s, but that is not enough to keep a promise that has little slack. **Keep heavy queries off a database that a tight promise waits for.**
+
+In this measurement an Express service, with a promise of p99 under 25 ms, calls a reserved PostgreSQL on another host. Each host has three cores, and harmless `gcc` and `xz` jobs run beside Express.
+The table gives the median and range of nine runs of [the second release](../docs/performance.md#the-measured-build), on three 8-core virtual machines. On two of those machines, Express was near its target with no batch work at all.
+
+| Harmful jobs beside the database | Runs in which an event named every harmful job within 5 s | Seconds in which the client saw the target missed | Work done by the harmless jobs, relative to the first row |
+|---|--:|--:|--:|
+| None | | 1 (0-3) of 20 | |
+| `dd` with `fsync` | **6 of 9**, in about 1 s. Two runs took 7 s, and one had no event in 20 s | 5 (3-15) of 20 | 0.8 (0.5-0.95) |
+| Three `psql` jobs that run scans | 9 of 9, in 1.7 to 4.6 s | **19** (5-26) of 30 | About **0.4** (0-0.8) |
