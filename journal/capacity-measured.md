@@ -54,12 +54,3 @@ and kills one host under the promised rate. There is no room for a replacement. 
 | 0.5 ms, 2,800 | 0.7; 1.1 | 6, 8 ms | 0, 1 |
 | Node.js, 600 | 0.4; 0.6-0.7 | 9, 11 ms | 0, 0 |
 | Go, 1,300 | 0.6; 1.0 | 11, 19, 14 ms | 0, **4**, 1 |
-
-## In short
-
-These trials were of [the second release](../docs/performance.md#the-measured-build).
-
-- All 17 rates that load tests offered held, and four were under 80% of the best. One JVM was wrongly refused.
-- Without a test the estimate was never too high, and over 30% too low in 8 of 17. Give Go, nginx and JVM services a load test.
-- Hosts that were filled with load-tested services took 78 to 100% of the best packing, and all held.
-- From 5 s after a host's loss, seven runs had 0 to 4 bad seconds of 40.

@@ -82,7 +82,7 @@ Four runs of each on two 8-core virtual machines, in turn, each on a new cluster
 
 Paired trials protected the front end better and never suspected its harmless neighbours of the scans' harm. They lost on other cases.
 
-[The docs](../docs/dependencies.md#how-well-it-works) have nine runs of f18a4a8, in which the scans were always named in time and the rest was worse. Five were on a slow machine, where the front end's median was 10.6 ms with no batch work, against 7.
+[The table below](#how-well-it-works) has nine runs of f18a4a8, in which the scans were always named in time and the rest was worse. Five were on a slow machine, where the front end's median was 10.6 ms with no batch work, against 7.
 So the other four took turns with the estimator as it was ten minutes before. That had 7, 17, 3 and 12 bad seconds beside the scans, against 23, 19, 13 and 5, and named `dd` in time in four runs against three.
 That is too few to blame the last changes, or to clear them. In the run that never named it, `dd` finished 171 units, and the database's host wrote no event. We did not trace that.
 
