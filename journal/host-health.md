@@ -40,3 +40,18 @@ If batch work is the cause, the freeze repeats for as long as the harm does. Tha
 
 An empty host gives no evidence of its speed. Clearing it on a timer would send the next promise straight there, since it is the emptiest.
 So it stays on probation, is chosen only when spreading or room calls for it, and is then marked again on one replica's evidence.
+
+## The thresholds
+
+| Symptom | The host is blamed when | And only if |
+|---|---|---|
+| Flapping | It was cut off for 3 s or more twice in 45 s, or three times in 3 minutes | Over two thirds of the other hosts kept reporting. A paused or restarted agent does not count. Whenever the leader has briefly heard no host at all, it counts afresh from 10 s later |
+| Lost packets | For about 8 s it has retransmitted 1% of its services' packets, to most of their clients on other machines | Those services' other hosts lose far fewer. A sole client, such as a load balancer, must be seen to reach those hosts without loss |
+| Slow | At least two of its replicas, and a third of those with traffic, have been over target for about 10 s | One of those services meets its target on other hosts, and neither crowding nor traffic explains the difference |
+| Unreachable | For about 8 s, at least two routers get failures or late answers from a third of its replicas | Routers get good answers from those services' other replicas |
+
+After a minute with no symptom, the host is *on probation*: it may take replicas again, but other hosts are preferred. Each relapse doubles that wait, up to an hour.
+Probation ends once the host shows that the symptom is gone, for example when a replica meets its target there for 30 s.
+An empty host can show that only for flapping, so it may stay on probation for a long time.
+
+A replica moves at most every 5 minutes if it has never met its target, or if stalls keep it in breach for a minute.
