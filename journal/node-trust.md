@@ -114,3 +114,10 @@ out of reach for now. `--advertise` may be pasted from the real command. A relay
 One sign cannot: an old server calling, which shows that the new one really has its peer's address. That already stopped
 the caller, and the documented restore keeps an address, so the calls outward became an option. Taking an address while other
 members run is now refused.
+
+## Relays carry what they cannot read
+
+Each time that an agent starts, it makes an encryption key and signs it with its certificate's key.
+A server checks that certificate's name, role and revocation. It then encrypts the host's assignments for the new key, and signs them.
+Each request for a log carries a new key, for which the agent encrypts its answer. HPKE (RFC 9180) with X25519 agrees on a key,
+ChaCha20-Poly1305 encrypts each message, and there is no unencrypted fallback.
