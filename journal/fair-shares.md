@@ -52,3 +52,8 @@ They ran on a debug build, with all nodes on 4 CPUs of a busy machine. The figur
 | 1,000 | 29,700 | 33,100 | 22,000 to 56,300 |
 
 A release build on a quiet machine later [missed the aim](burst.md#with-teams-and-routers), with 15%.
+
+## Recent use
+
+Recent use counts too, with a half-life of ten minutes. A team that has lately had more than the other waiting teams is treated as if its weight were up to a third lower,
+and one that has had less as if it were up to half higher.
