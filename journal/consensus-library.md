@@ -71,3 +71,46 @@ its last vote took to sync has passed. On a fast disk that is about a millisecon
   just after another had died, and wedged the cluster in a joint membership. They must now answer after the request.
 - A server's list of peers was saved on a timer. A founder that crashed within 100 ms of gaining voters still took its log
   for the only copy. The list is now saved before a promotion.
+
+## Reads, timers and snapshots
+
+You can read from any server, and reads are linearizable. A server answers a read once both of these are true:
+
+1. The leader has heard from a majority since the read arrived, which confirms that it still leads.
+2. The server has applied every entry that was committed by then.
+
+Neither step trusts a clock. Concurrent reads share one confirmation. A follower that asks for the confirmation counts towards the
+majority, so with three servers the leader need not ask the third. A read waits through an election, and is refused after 3 s.
+
+| Timer | Value |
+|---|---|
+| Heartbeat interval | 50 ms |
+| Election timeout | 600 to 800 ms |
+| Time without hearing from a majority, after which a leader refuses writes | 400 ms |
+
+A follower holds a pre-vote before it starts an election, so a follower that was cut off cannot unseat a healthy leader. Heartbeats do not wait
+for the disk. A leader that gets SIGTERM transfers its leadership before it stops.
+
+The server writes a snapshot in the background when either of these happens:
+
+- The log has grown by 40 MiB, or by a quarter of the last snapshot's size if that is more.
+- Applying the new entries has taken 3 s, or 1 s for each 4 MiB of the last snapshot if that is more. A restart would have to repeat that work.
+
+The server deletes entries that a snapshot covers only when new entries need the space. So the log's file settles at about 68 MiB under a fleet's usual load. Bursts of large entries make it larger.
+
+Old entries are replayed by the rules of the release that wrote them, so every server reaches the same state.
+
+## The benchmark
+
+`cargo bench -p tailbound-consensus` runs three Raft replicas in one process, over TLS on loopback and on one disk. It times writes, reads, failovers, restarts and
+snapshots. Its state machine is a list of strings, and a real cluster's state takes longer to apply and to encode.
+It has not been run on this release. The journal has [the figures for 0.1.0](measurements-of-0.1.0.md#consensus).
+
+## Checks
+
+| Command | What it checks |
+|---|---|
+| `cargo test -p tailbound-gate` | The real restart gate inside a model of Raft, in every interleaving. It also shows that three weaker rules lose data, and checks the witnesses against random rollbacks |
+| `cargo test -p tailbound-consensus` | openraft's storage test suite, files with flipped bits, and clusters on real sockets and disks |
+| The same with `--features mounts` | Disks that really fill. This needs user namespaces |
+| `tailbound lab sim` | The restart gate together with the rest of the scheduler's logic, in [the simulator](../contributing/simulator.md) |

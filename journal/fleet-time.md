@@ -62,3 +62,10 @@ offset from -2 to 2 s in steps of 50 ms, it changes at most once.
 
 **What remains.** A host whose own clock is wrong has only beacons to go by. If it has never had a timely one, its windows are
 early by the least delay, to the nearest second.
+
+## A cluster's only server
+
+A cluster's only server checks its clock against the top relays'. If they are over 5 s apart, the majority wins. With one relay, the clock that has not stepped wins, which
+after a start is the one nearer to the server's last record. A server that starts over a minute from that record waits up to 4 s for a relay, and then goes by its own clock.
+
+Servers learn each other's clocks through the relays, or directly while those are away or slow. An agent that restarts goes on from its last one's fleet time until it hears a server.

@@ -48,3 +48,27 @@ cells of single seconds between checkpoints (`MAX_LATE`), and counts the rest by
 
 A delta that is over a target is never put off. Leaving out only hosts that are within their targets cannot make a service look better, so
 every service-wide breach is still found. The price is a needless floor now and then, while the limit lasts.
+
+## What the nodes do
+
+| What happens | What the nodes do |
+|---|---|
+| A relay or the leader falls behind | The relay halves the sketches that its hosts may send, each second. Hosts keep the rest. Digests and task states still go, and so does any second in which a service was over a target |
+| It catches up | The limit rises again, and the missed windows fill in, newest first. Relays gather each old second for a second, so that it merges |
+| The backlog makes any server fall behind | The relay slows the backlog first, and puts off new seconds only if the leader stays behind |
+| Digests queue for a slow server | The relay sends only each host's newest |
+| A relay is still out of CPU | It takes 50 new connections a second, and tells its hosts to wait up to 6 s for a sign of life. They move only to a relay that is not busy |
+| Many hosts connect at once | A relay takes 4,000 a second, and lets their backlogs in gradually |
+| No relay answers in time | A host doubles the pause between its attempts, up to 5 to 7 s |
+
+Above the hosts there are two connections, so that nothing urgent waits behind sketches.
+
+| Channel | Up | Down |
+|---|---|---|
+| Urgent | Task states, and a digest of each host's last second | Assignments, endpoints for routers, beacons, receipts and orders for the floor |
+| Bulk | Sketches, merged per service and second; the CPU time of batch attempts; task output | Nothing |
+
+An assignment of over 32 KiB goes in pieces, each once the host has the one before, so it arrives over a narrow link too.
+A server asks a host for four pieces of output at a time, and other readers wait, so that reading logs delays no measurement.
+
+A relay merges sketches for 100 ms before it sends them on. A relay that carries 1,000 hosts or more waits until most of them have reported, for up to 400 ms.

@@ -71,3 +71,8 @@ These came from reasoning, and have plain tests.
   restarts, the others would wait for ever, so they repeat the roll call until they have caught up.
 - **A founder rolled back to when it was alone** has nobody to ask. It now listens for a second first, in which the real
   leader calls it. If it is also cut off, nothing helps, and the manual says so.
+
+## Learners and replaced servers
+
+Roll calls wait for learners too, which is why the cluster drops a learner that has been silent for 15 s. A server that was replaced while it was paused or cut off
+is sent back to the gate when it next contacts the others. A copy of a cluster's only server never takes over from an original that it has seen, because no other server could supply the writes that it lacks.
