@@ -172,7 +172,7 @@ All ten scenarios held, on quieter machines. [The results](../docs/harvest.md) h
 - **The planner once moved the buffered writer to the fsync service,** to spread disk users, and paid a bad window to learn better. Hosts now
   [tell it](placement-by-harm.md#what-failed) which services wait for the disk.
 
-The `sizing` scenario was not run again; [admission](../docs/admission.md) has newer trials of the same thing.
+The `sizing` scenario was not run again; [admission](../docs/capacity.md#why-a-job-is-refused) has newer trials of the same thing.
 
 ## A single run on a later build
 

@@ -129,4 +129,4 @@ the same request's CPU time varied by a half with other guests' load, which is t
 
 Planning 3,000 replicas on 4,000 hosts took 32 ms in one process, half of it in trying each grant on a copy of the ledger that nothing then read. Without that it takes 15 (2940c6e;
 single runs on a busy machine). Applying takes 12 to 16 ms more on each server, and its profile is flat. Large plans still go one at a time, so the last of four
-waits for the others: see [the figures](../docs/admission.md#large-deploys). The aim of 100 ms is met for the small jobs beside them, and missed for the deploys themselves. Planning them side by side would move the check of every host onto the lane, where small writes would wait for it, and was not built.
+waits for the others: see [the figures](admission.md#large-deploys). The aim of 100 ms is met for the small jobs beside them, and missed for the deploys themselves. Planning them side by side would move the check of every host onto the lane, where small writes would wait for it, and was not built.

@@ -4,7 +4,7 @@
 
 The [first benchmark](benchmark.md) has at most five hosts and endless jobs, for which a restart is free. It gave a6806c9 a harvest of 0.9 on its
 fleets. With real jobs that end, the same build loses a fifth of its work to its own kills, and finishes less than static priority does.
-[The method and the present figures](../docs/harvest-benchmarks.md) are in the manual.
+[The method and the present figures](../contributing/harvest-benchmarks.md) are in the manual.
 
 ## Choices
 

@@ -5,7 +5,7 @@
 The cell benchmark bypassed the router, pinned `max_replicas` to `replicas`, and balanced its rivals at random. Routing and more replicas are the two strongest levers, so it could reward neither, and it had only weak rivals.
 Its targets were fixed numbers of three to five times each service's p99. There were also two harvest benchmarks with two scorers, and `lab/placement` scored a planner with no rations, which is not the one that ships.
 
-[The manual](../docs/harvest-benchmarks.md) describes the benchmark that replaced all three. A model built it and made every run below, on 32-CPU AMD EPYC VMs with cgroup v1.
+[The manual](../contributing/harvest-benchmarks.md) describes the benchmark that replaced all three. A model built it and made every run below, on 32-CPU AMD EPYC VMs with cgroup v1.
 
 ## What went
 

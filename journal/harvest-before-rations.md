@@ -30,7 +30,7 @@ There was one seed, so differences under 0.1 are noise.
 
 ### With the curb
 
-On [the judge](../docs/lab.md#the-judge), over 392 modelled hosts that nothing was tuned on (`--kept-back --seed 401` to `404`). This section's figures are from the build that added the curb.
+On [the judge](../contributing/lab.md#the-judge), over 392 modelled hosts that nothing was tuned on (`--kept-back --seed 401` to `404`). This section's figures are from the build that added the curb.
 
 | | Promises held | Extra bad windows | Harvest | Beside harmless jobs |
 |---|--:|--:|--:|--:|
@@ -88,7 +88,7 @@ the harmless job's mean work as shares of one run under static priority. The fir
 | `real-kept-syncs` | Virtual, with `discard` | 3.9 ms | 1, 1, 7; 0 to 1%; 0.93 | **4, 11, 4**; 1 to 2%; 0.84 | 0 |
 | `real-bursts`: Node.js, and a memory filler | | 1.3 ms | 0, 4, 8; 56 to 119%; 0.96 | **9, 10, 0**; 55 to 92%; 0.89 | 2 |
 
-[Prevention](../docs/protection.md#prevention) helps in the first two rows, and the last two are worse with it. No row holds its promise either way.
+[Prevention](../docs/protection.md#disks-and-ports) helps in the first two rows, and the last two are worse with it. No row holds its promise either way.
 [The journal](prevention.md) has the method, and runs on a cell, where it made no difference.
 
 ## On a cell
@@ -124,7 +124,7 @@ Tailbound and one of `static`, since their clients' time was stolen. They are co
 | Under 3% of batch work lost to kills | Met: 0.2 to 1.1% |
 | At two thirds load, harmless tasks take at most 1.05 times as long as under `static` | 1.02 over the three runs, **with no margin**: 1.10 in the only run with no void part, and 1.09 times `labels` |
 | No more bad windows than `labels`, without labels | Met at two thirds load, in all five services. **Missed with a backlog** for SQLite, which had 5 to 11% in every block |
-| A job that hurts a dependency is named within 5 s | See [dependencies](../docs/dependencies.md#how-well-it-works) |
+| A job that hurts a dependency is named within 5 s | See [dependencies](dependencies.md#how-well-it-works) |
 | A dead host's endpoints go within 3 s | Met: all 21 left their clients in 1.6 to 2.0 s, with the leader cut off too. Replacements served after 17 to 18 s |
 | A service of three or more replicas holds from then on | **Not shown**, since none held before. Most were back to their earlier lateness at once. One that lost four replicas of five was down until they were replaced |
 | A slow host's replica is replaced within 30 s | **Missed** for 5 of 11. Six took 15 to 25 s, and two 35 and 36 s. Three were still there after 45 s |

@@ -22,7 +22,7 @@ machines had no systemd or package registry. The package was installed with `dpk
 | `cpu = 64` and `scale 200` were refused with only "add hosts" | A size was suggested only if one replica was missing and all of a host's free CPU would do | A bisection over the admission test finds the largest size, on at most 67 hosts. A test submits the advice |
 | `cluster members` showed a killed server as a plain voter | It printed the membership alone, though the manual has operators read it before they stop the next server | It asks each server |
 | A drain that a label blocked said "add hosts, or stop other committed work" | The draining host counted as a second kind of obstacle | It says to change `require` or label a host |
-| Nothing said how a service finds its cache | There is no DNS, and the manual was silent | A section in [discovery](../docs/discovery.md#from-one-job-to-another) |
+| Nothing said how a service finds its cache | There is no DNS, and the manual was silent | A section in [discovery](../docs/routing.md#calling-other-jobs) |
 | One page called Traefik's default poll safe, and another too slow | The first forgot Traefik's 2 s between changes | Corrected, in `--help` too |
 | The install page had no commands for a machine without systemd | | Added |
 | A server with an unnamed token waited, and did not exit | Its own address is in `TAILBOUND_JOIN`, so not every server refuses | It logs the refusal after a few seconds. The manual now says so |
@@ -54,7 +54,7 @@ nothing done.
 - Beside the disk writer, the client's p99 was 52 ms against a target of 50, while the state read `holding`. The spans'
   p99 was 45 ms in mid-run, and the first throttle came after 17 s. Each replica had only 75 requests a second, and its
   tail stayed near the target. The run was not repeated.
-- Replicas that a drain had crowded onto one host were not spread again until a deploy. They [now are](../docs/admission.md#which-host-is-picked).
+- Replicas that a drain had crowded onto one host were not spread again until a deploy. They [now are](../docs/capacity.md#which-host-is-picked).
 - A cache that its clients name by address cannot be drained.
 - Traefik polls one server, so it needs a load balancer in front of the API to outlive that server.
 

@@ -11,7 +11,7 @@ The main job is batch work finished on a full cell while promises hold. [The one
 
 **Tailbound took 4.5 times the hardware's limit, and its rivals 1.8 to 2.8 times.** It finished half as much as idle priority. Its hosts were idle under a throttle for 15% of their time, and idle with no task for 8%, while hundreds of tasks were queued. The servers and agents are not the limit. [Deleting rations and widening services](#after-the-first-changes) showed no gain on these machines.
 
-All three runs are **void** by [the benchmark's rule](../docs/harvest-benchmarks.md#void-runs), because other tenants took 16 to 42% of the time of the clients that sent traffic. So they measure work and CPU time, and cannot show that any promise holds. Each is one seed, and a model made them.
+All three runs are **void** by [the benchmark's rule](../contributing/harvest-benchmarks.md#void-runs), because other tenants took 16 to 42% of the time of the clients that sent traffic. So they measure work and CPU time, and cannot show that any promise holds. Each is one seed, and a model made them.
 
 ## What ran
 

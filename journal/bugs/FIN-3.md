@@ -12,6 +12,6 @@
 
 **Cost and limits.** A stop-first rollout waits up to 2 s after an old replica's restart.
 
-The same run showed two more things. With all relays slow, replicas that the promise could spare were withdrawn for a second, as [discovery](../../docs/discovery.md#silent-hosts-and-slow-ones) says. One second's coverage stayed below 1, which is untraced.
+The same run showed two more things. With all relays slow, replicas that the promise could spare were withdrawn for a second, as [discovery](../../docs/routing.md#silent-hosts-and-slow-ones) says. One second's coverage stayed below 1, which is untraced.
 
 **State: the remainder is not traced,** judged by reading. It is in the [known issues](../../docs/known-issues.md).

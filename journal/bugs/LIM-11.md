@@ -4,4 +4,4 @@
 
 **How it showed.** An attempt on a host that reboots or never returns is left out. One that succeeds on a host that had been given up counts beside its rerun.
 
-**State: a stated limit,** judged by reading. [History](../../docs/history.md#was-each-promise-kept) says so.
+**State: a stated limit,** judged by reading. [History](../../docs/history.md) says so.

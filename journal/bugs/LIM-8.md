@@ -4,4 +4,4 @@
 
 **How it showed.** They left the endpoints for up to a second.
 
-**State: a stated limit,** judged by reading. The return from an outage is fixed: `silence::a_silence_of_all_takes_nothing_as_it_begins_or_ends`. While relays are slow, a replica that the others can do without may still be withdrawn, as [discovery](../../docs/discovery.md#silent-hosts-and-slow-ones) says.
+**State: a stated limit,** judged by reading. The return from an outage is fixed: `silence::a_silence_of_all_takes_nothing_as_it_begins_or_ends`. While relays are slow, a replica that the others can do without may still be withdrawn, as [discovery](../../docs/routing.md#silent-hosts-and-slow-ones) says.

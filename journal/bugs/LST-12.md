@@ -1,6 +1,6 @@
 # LST-12: another job's move took the room of a rollback
 
-**Found by** [the simulator](../../docs/simulator.md), once.
+**Found by** [the simulator](../../contributing/simulator.md), once.
 
 **How it shows.** The rollback stayed blocked, and a lost replica was not replaced. See also [PRO-10](PRO-10.md).
 

@@ -6,7 +6,7 @@
 
 **Cause.** The curb let stopped work run only while the task that it was for had bad windows. A job that a finding had frozen was never let run.
 
-**Fix** (`harm/reprieve.rs`). Any task on the host that suffers or falls silent while jobs are stopped gets them [a reprieve](../../docs/protection.md#locks-that-cannot-be-seen), whoever stopped them.
+**Fix** (`harm/reprieve.rs`). Any task on the host that suffers or falls silent while jobs are stopped gets them [a reprieve](../../docs/protection.md#shared-locks), whoever stopped them.
 Reprieves grow longer while they help, and rarer while they do not.
 
 **Test.** `controller/tests/host/locks.rs`. Three of its tests were seen to fail without the fix: the job had not run after 100 s.

@@ -1,4 +1,4 @@
-"""Builds once, and then runs the lints and tests in phases. See docs/testing.md."""
+"""Builds once, and then runs the lints and tests in phases. See contributing/testing.md."""
 
 import argparse
 import contextlib
