@@ -36,6 +36,34 @@ struct Mention<'a> {
     is_address: bool,
 }
 
+/// The names that mean something in the namespace of `job`, and those that do only in another.
+///
+/// A job with no namespace goes to whichever is given when it is applied, so it finds a name that only one has.
+fn seen_from(hosts: &[Host], job: &Job) -> (Vec<Host>, Vec<Host>) {
+    let mut namesakes = BTreeMap::<&str, u32>::new();
+    hosts.iter().for_each(|it| *namesakes.entry(&it.name).or_default() += 1);
+    let (mut seen, others): (Vec<_>, Vec<_>) = hosts.iter().cloned().partition(|it| {
+        it.within.is_none()
+            || it.within == job.namespace
+            || job.namespace.is_none() && namesakes[&*it.name] == 1
+    });
+    seen.sort_by_key(|it| it.within != job.namespace);
+    (seen, others)
+}
+
+/// Says which names in `job` are only those of `others`, in other namespaces.
+fn strangers(job: &Job, seen: &[Host], others: &[Host]) -> Vec<Note> {
+    let named = texts(job).flat_map(|text| mentions(others, text)).map(|it| it.host);
+    let bare = job.env.iter().filter_map(|(name, value)| Some(bare_host(others, name, value)?.0));
+    let note = |Host { name, .. }: &Host| {
+        let text = format!(
+            "names {name}, which is a Service only in another namespace, so it is left as it is and will not resolve"
+        );
+        job.note(Fix, "", text)
+    };
+    named.chain(bare).filter(|it| host_named(seen, &it.name).is_none()).map(note).collect()
+}
+
 fn host_named<'a>(hosts: &'a [Host], name: &str) -> Option<&'a Host> {
     let short = name.trim_end_matches(".cluster.local").trim_end_matches(".svc");
     hosts.iter().find(|it| it.name == short)
@@ -86,6 +114,7 @@ fn texts(job: &Job) -> impl Iterator<Item = &str> {
 fn choose_ports(Application { jobs, hosts, .. }: &mut Application) {
     let mut votes = BTreeMap::<String, BTreeMap<u16, u32>>::new();
     for job in jobs.iter() {
+        let hosts = &seen_from(hosts, job).0;
         let named = texts(job).flat_map(|text| mentions(hosts, text)).map(|it| (it.host, it.port));
         let bare = job.env.iter().filter_map(|(name, value)| {
             let (host, port) = bare_host(hosts, name, value)?;
@@ -118,6 +147,8 @@ pub(crate) fn connect(application: &mut Application) {
         BTreeMap::from_iter(served.map(|job| (job.name.clone(), job.ports.first().copied())));
     hosts.retain(|host| ports.contains_key(&host.job));
     for job in jobs.iter_mut() {
+        let (hosts, others) = &seen_from(hosts, job);
+        notes.extend(strangers(job, hosts, others));
         let mut rewriter = Rewriter { hosts, ports: &ports, notes };
         rewriter.variables(job);
         let line = job.words.join(" ");

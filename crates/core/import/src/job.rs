@@ -7,7 +7,7 @@ use toml::{Table, Value};
 
 use crate::{
     Note,
-    Weight::{self, Fix},
+    Weight::{self, Changed, Fix},
     tree::Node,
     units,
 };
@@ -22,8 +22,11 @@ pub(crate) struct Application {
 }
 
 /// A name by which programs reached a job.
+#[derive(Clone)]
 pub(crate) struct Host {
     pub name: String,
+    /// The namespace outside which the name means nothing.
+    pub within: Option<String>,
     pub job: String,
     /// Each port at that name, with the job's port behind it. Any other is the job's own.
     pub ports: BTreeMap<u16, u16>,
@@ -34,6 +37,7 @@ pub(crate) struct Job {
     pub name: String,
     /// The object that it comes from.
     pub object: String,
+    pub namespace: Option<String>,
     /// The fields that need no further work.
     pub fields: BTreeMap<&'static str, Value>,
     /// `command`, or `args` if the image's entry point stays.
@@ -87,9 +91,14 @@ pub(crate) fn pattern(text: &str) -> Regex {
 
 impl Application {
     /// A job with a name that no other has.
-    pub fn new_job(&self, wanted: &str, node: &Node) -> Job {
+    pub fn new_job(&mut self, wanted: &str, node: &Node) -> Job {
         let name = unique(wanted, 63, |it| self.jobs.iter().any(|job| job.name == it));
-        Job { name, object: node.object().into(), ..Job::default() }
+        let (object, namespace) = (node.object().into(), node.at("metadata.namespace").peek());
+        let job = Job { name, object, namespace, ..Job::default() };
+        if job.name != wanted {
+            self.notes.push(job.note(Changed, "", format!("its job is named {}", job.name)));
+        }
+        job
     }
 
     /// Keeps a secret, and returns its name. One value is one secret, so that it changes everywhere at once.

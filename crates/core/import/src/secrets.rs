@@ -5,11 +5,13 @@ use std::{ops::Range, sync::LazyLock};
 use regex_lite::Regex;
 
 use crate::{
-    Weight::Changed,
+    Weight::{Changed, Fix},
     job::{Application, Job, Mounted, pattern},
 };
 
-const WORDS: &str = r"pass(?:word|wd|phrase)?|pwd|secret|token|credentials?|salt|(?:api|access|private|secret)[_-]?key";
+const WORDS: &str = r"pass(?:word|wd|phrase)?|pwd|\bpw|secret|token|credentials?|salt|(?:api|access|private|secret)[_-]?key";
+
+const VALUE: &str = r#"(?:"([^"\n]+)"|'([^'\n]+)'|([^\s;&,"']+))"#;
 
 static VARIABLE: LazyLock<Regex> = LazyLock::new(|| {
     pattern(&format!(
@@ -24,8 +26,8 @@ static ABOUT_A_SECRET: LazyLock<Regex> = LazyLock::new(|| {
 static FLAG: LazyLock<Regex> =
     LazyLock::new(|| pattern(&format!(r"(?i)^--?[\w.-]*(?:{WORDS}|auth)$")));
 /// In each, the one group that matches is a secret.
-static WITHIN: LazyLock<[Regex; 4]> = LazyLock::new(|| {
-    let value = r#"(?:"([^"\n]+)"|'([^'\n]+)'|([^\s;&,"']+))"#;
+static WITHIN: LazyLock<[Regex; 5]> = LazyLock::new(|| {
+    let value = VALUE;
     [
         pattern(r"://[^/:@\s]*:([^/\s]+)@"),
         pattern(&format!(r#"(?i)(?:{WORDS})["']?[ \t]*[=:][ \t]*{value}"#)),
@@ -33,7 +35,28 @@ static WITHIN: LazyLock<[Regex; 4]> = LazyLock::new(|| {
             r"(?im)(?:--[\w.-]*(?:{WORDS})|^[ \t]*requirepass|^[ \t]*masterauth|\bBearer)[ \t]+{value}"
         )),
         pattern(r"(?i)(?:\bpassword|\bidentified by)[ \t]+'([^'\n]+)'"),
+        pattern(&format!(r"(?i)<[\w.:-]*(?:{WORDS})>\s*([^<\s](?:[^<]*[^<\s])?)\s*</")),
     ]
+});
+/// The same, for flags that take a password only after certain programs.
+static AFTER_A_PROGRAM: LazyLock<[Regex; 6]> = LazyLock::new(|| {
+    [
+        (r"mysql\w*|mariadb", "-p"),
+        (r"mongo\w*|sshpass|docker login", "-p[ \t]*"),
+        ("curl", r#"(?:-[a-zA-Z]*[uU]|--user|--proxy-user)[ \t=]*["']?[^\s:]*:"#),
+        ("redis-cli|valkey-cli", "-a[ \t]+"),
+        ("sqlcmd", "-P[ \t]*"),
+        (r"ldap\w+", "-w[ \t]*"),
+    ]
+    .map(|(program, flag)| {
+        pattern(&format!(r"\b(?:{program})\b(?:\\\n|[^\n;&|])*?[ \t]{flag}{VALUE}"))
+    })
+});
+/// A line of `.pgpass`, `.htpasswd` or `.netrc`.
+static PASSWORD_FILE: LazyLock<Regex> = LazyLock::new(|| {
+    pattern(
+        r"(?m)^[^:\s#]+:(?:(?:\d{4,5}|\*):[^:\s]+:[^:\s]+:\S|\$\w+\$|\{S?SHA\})|\blogin\s+\S+\s+password\s+\S",
+    )
 });
 
 /// A switch, a path or a variable gives nothing away.
@@ -55,15 +78,31 @@ pub(crate) fn is_named_so(variable: &str) -> bool {
 }
 
 fn first_within(text: &str) -> Option<Range<usize>> {
-    let found = WITHIN.iter().flat_map(|it| it.captures_iter(text));
+    let found = WITHIN.iter().chain(&*AFTER_A_PROGRAM).flat_map(|it| it.captures_iter(text));
     let mut values = found.filter_map(|it| it.iter().skip(1).flatten().next());
     values
         .find(|it| may_be_secret(it.as_str()) && !it.as_str().starts_with("--"))
         .map(|it| it.range())
 }
 
+/// Where a password begins in the job's word `at`, if the words before it name the program that takes one.
+fn start_in_word(job: &Job, at: usize) -> Option<usize> {
+    let image = job.fields.get("image").filter(|_| !job.replaces_entry_point);
+    let image = image.and_then(|it| it.as_str()).unwrap_or_default();
+    let (before, word) = (format!("{image} {} ", job.words[..at].join(" ")), &job.words[at]);
+    let line = format!("{before}{word}");
+    let found = AFTER_A_PROGRAM.iter().flat_map(|it| it.captures_iter(&line));
+    let values = found.filter_map(|it| it.iter().skip(1).flatten().next());
+    values.filter_map(|it| it.start().checked_sub(before.len())).find(|start| {
+        let (flag, value) = word.split_at(*start);
+        !flag.contains(char::is_whitespace) && may_be_secret(value) && !value.starts_with("--")
+    })
+}
+
 pub(crate) fn is_in_file(text: &str) -> bool {
-    text.contains("PRIVATE KEY-----") || first_within(text).is_some()
+    text.contains("PRIVATE KEY-----")
+        || PASSWORD_FILE.is_match(text)
+        || first_within(text).is_some()
 }
 
 pub(crate) fn hide(application: &mut Application) {
@@ -113,7 +152,10 @@ fn hide_by_form(application: &mut Application, job: &mut Job) {
     }
     for (at, word) in job.words.clone().into_iter().enumerate() {
         let follows_flag = at > 0 && FLAG.is_match(&job.words[at - 1]);
-        job.words[at] = within(job, "argument", word, follows_flag);
+        let start = start_in_word(job, at);
+        let (flag, rest) = word.split_at(start.unwrap_or(0));
+        let rest = within(job, "argument", rest.into(), follows_flag || start.is_some());
+        job.words[at] = format!("{flag}{rest}");
     }
     hide_files(application, job, is_in_file);
 }
@@ -133,6 +175,25 @@ fn hide_copies(application: &mut Application, job: &mut Job) {
         }
     }
     hide_files(application, job, |text| values.iter().any(|it| text.contains(it)));
+    cut_checks(application, job, |path| {
+        first_within(path).is_some() || values.iter().any(|it| path.contains(it))
+    });
+}
+
+/// A check cannot name a secret, so it loses the part of its path that holds one.
+fn cut_checks(application: &mut Application, job: &mut Job, is_secret: impl Fn(&str) -> bool) {
+    let mut checks = std::mem::take(&mut job.checks);
+    for (field, check) in &mut checks {
+        for (_, value) in check.fields.iter_mut().filter(|it| it.0.starts_with("http")) {
+            let Some(path) = value.as_str().filter(|it| is_secret(it)) else { continue };
+            let rest = path.split('?').next().filter(|it| !is_secret(it)).unwrap_or("/").to_owned();
+            application.notes.push(job.note(Fix, field, format!(
+                "its path seems to hold a password or key, so it asks only for {rest}; give it a path that needs none"
+            )));
+            *value = rest.into();
+        }
+    }
+    job.checks = checks;
 }
 
 fn hide_files(application: &mut Application, job: &mut Job, is_secret: impl Fn(&str) -> bool) {
@@ -146,9 +207,7 @@ fn hide_files(application: &mut Application, job: &mut Job, is_secret: impl Fn(&
             let told =
                 format!("seems to hold a password or key, so all of it is now the secret {secret}");
             application.notes.push(match expands {
-                true => {
-                    job.note(crate::Weight::Fix, path, told + ", in which no address is filled in")
-                }
+                true => job.note(Fix, path, told + ", in which no address is filled in"),
                 false => job.note(Changed, path, told),
             });
             *mounted = Mounted::Secret(secret);

@@ -11,6 +11,9 @@ use crate::{
     tree::Node,
 };
 
+/// Files that only keep a folder in Git, or that a desktop leaves there.
+const PLACEHOLDERS: [&str; 4] = [".gitkeep", ".keep", ".gitignore", ".DS_Store"];
+
 pub(super) fn read(
     project: &Project,
     service: &Node,
@@ -112,8 +115,9 @@ fn lasting(node: &Node, job: &mut Job, name: String, target: &str) {
 
 fn bind(project: &Project, node: &Node, job: &mut Job, (source, target): (&str, &str)) {
     let path = project.folder.join(source);
+    let names = project.around.list(&path);
     let is_to_be_made = project.around.read(&path).is_err()
-        && project.around.list(&path).is_none_or(|it| it.is_empty());
+        && names.iter().flatten().all(|it| PLACEHOLDERS.contains(&&**it));
     if is_to_be_made
         && Path::new(source).extension().is_none()
         && Path::new(source).file_name().is_some()
@@ -123,7 +127,16 @@ fn bind(project: &Project, node: &Node, job: &mut Job, (source, target): (&str, 
     let mut files = Vec::new();
     match gather(project, (&path, target), &mut files) {
         Ok(()) if !files.is_empty() => {
-            node.remark(Changed, "the job has a read-only copy of these files");
+            let has_option = |it: String| it.split([':', ',']).skip(2).any(|it| it == "ro");
+            if names.is_none()
+                || node.peek().is_some_and(has_option)
+                || node.key("read_only").is(&["true"])
+            {
+                node.remark(Changed, "the job has a read-only copy of these files");
+            } else {
+                let text = "the job has a read-only copy of these files; if it writes to this folder, mount one of its `volumes` there";
+                node.remark(Fix, text);
+            }
             files
                 .into_iter()
                 .for_each(|(path, bytes)| job.mount(node, &path, Mounted::File(bytes, false)));

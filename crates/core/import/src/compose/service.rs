@@ -44,7 +44,8 @@ pub(super) fn read_all(
             .into_iter()
             .flat_map(|it| it.1.key("aliases").items());
         let aliases = aliases.chain([service.key("container_name"), service.key("hostname")]);
-        let host = |name| Host { name, job: job.name.clone(), ports: BTreeMap::new() };
+        let host =
+            |name| Host { name, within: None, job: job.name.clone(), ports: BTreeMap::new() };
         application
             .hosts
             .extend([name.clone()].into_iter().chain(aliases.filter_map(|it| it.peek())).map(host));
@@ -235,6 +236,11 @@ fn order(service: &Node, names: &BTreeMap<&str, String>, (job, hosts): (&mut Job
         node.key("condition").is(&["service_started", "service_healthy", TO_COMPLETE]);
         node.key("required").is(&["true"]);
         job.after.insert(other.clone());
-        hosts.push(Host { name: alias.into(), job: other.clone(), ports: BTreeMap::new() });
+        hosts.push(Host {
+            name: alias.into(),
+            within: None,
+            job: other.clone(),
+            ports: BTreeMap::new(),
+        });
     }
 }

@@ -80,8 +80,8 @@ fn read_service(service: &Node, pods: &[Pod], application: &mut Application) {
     }
     let name = service.at("metadata.name").text().unwrap_or_default();
     let qualified = format!("{name}.{}", namespace(service).unwrap_or("default".into()));
-    let host = |name| Host { name, job: job.name.clone(), ports: ports.clone() };
-    application.hosts.extend([name, qualified].map(host));
+    let host = |(name, within)| Host { name, within, job: job.name.clone(), ports: ports.clone() };
+    application.hosts.extend([(name, namespace(service)), (qualified, None)].map(host));
 }
 
 fn route(

@@ -223,3 +223,48 @@ fn a_program_that_reads_port_gets_any_port() {
     assert_eq!(a["args"], json!(["-b", "0.0.0.0:${PORT}", "--to", "far:8000"]));
     assert!(a["ports"].is_null() && a["env"].is_null() && a["ready"]["tcp"] == true);
 }
+
+#[test]
+fn a_password_after_a_programs_own_flag_is_hidden() {
+    for (image, command, shown) in [
+        ("a", "mysql -uroot -pHunter2 -h x", "-p${secret.SECRET_1}"),
+        ("a", "sh -c 'mysqldump -pHunter2 x && mkdir -pv y'", "mkdir -pv y"),
+        ("a", "curl -fsu admin:Hunter2 http://x", "admin:${secret.SECRET_1}"),
+        ("a", "sh -c 'curl --user \"admin:Hunter2\" x'", "admin:${secret.SECRET_1}"),
+        ("curlimages/curl", "-u admin:Hunter2 http://x", "admin:${secret.SECRET_1}"),
+        ("a", "redis-cli -p 6380 -a Hunter2 ping", "6380"),
+        ("a", "mongosh -u me -p 'a Hunter2'", "me"),
+        ("a", "run --pw Hunter2 -u 1000:1000 -p8080", "-p8080"),
+    ] {
+        let text = serde_json::json!({"services": {"a": {"image": image, "command": command}}});
+        let imported = import(&text.to_string());
+        assert_hidden(&imported, "Hunter2");
+        assert!(imported.jobs["a"].contains(shown), "{}", imported.jobs["a"]);
+        assert_eq!(imported.secrets.len(), 1, "{command}");
+    }
+}
+
+#[test]
+fn a_file_of_passwords_is_hidden_whatever_it_is_called() {
+    for text in [
+        "admin:$apr1$Hunter2\n",
+        "# mine\r\ndb:5432:*:u:Hunter2\r\n",
+        "machine x\nlogin u\npassword Hunter2\n",
+        "<user><password>\n  Hunter2\n</password></user>",
+    ] {
+        let manifest = "services: {a: {image: a, volumes: ['./f:/f']}}";
+        assert_hidden(&try_import(&[("a.yaml", manifest), ("f", text)]).unwrap(), "Hunter2");
+    }
+}
+
+#[test]
+fn a_folder_that_may_be_written_to_gets_a_volume_or_a_point_to_fix() {
+    let with = |file, mode| {
+        let text = format!("services: {{a: {{image: a, volumes: ['./data:/data{mode}']}}}}");
+        let imported = try_import(&[("a.yaml", &*text), (file, "")]).unwrap();
+        (imported.jobs["a"].contains("volumes = "), noted(&imported, "service a", Fix).len())
+    };
+    assert_eq!(with("data/.gitkeep", ""), (true, 0));
+    assert_eq!(with("data/dump.rdb", ""), (false, 1));
+    assert_eq!(with("data/dump.rdb", ":z,ro"), (false, 0));
+}

@@ -183,3 +183,42 @@ spec:
     assert_eq!(fields, expected);
     assert!(imported.jobs["a"].contains("a.toml is not valid yet: `image`"));
 }
+
+#[test]
+fn a_check_keeps_no_secret_in_its_path() {
+    let imported = import(
+        "{kind: Pod, metadata: {name: a}, spec: {containers: [{image: a,
+          readinessProbe: {httpGet: {path: '/h?token=Hunter2', port: 8080}},
+          livenessProbe: {httpGet: {path: '/h?deep=1', port: 8080}}}]}}",
+    );
+    assert!(!format!("{imported:?}").contains("Hunter2"));
+    assert_eq!(noted(&imported, "Pod a", Fix), ["ready"]);
+    assert!(imported.jobs["a"].contains("\"/h\"") && imported.jobs["a"].contains("/h?deep=1"));
+}
+
+#[test]
+fn a_short_name_leads_only_to_a_service_of_the_same_namespace() {
+    let database = |space| {
+        format!(
+            "{{kind: Pod, metadata: {{name: db, namespace: {space}, labels: {{app: db}}}}, spec: {{containers: [{{image: db}}]}}}}
+---
+{{kind: Service, metadata: {{name: db, namespace: {space}}}, spec: {{selector: {{app: db}}, ports: [{{port: 5432}}]}}}}"
+        )
+    };
+    for (space, host, called) in [
+        ("prod", "db", Some("db")),
+        ("test", "db", Some("db-2")),
+        ("staging", "db", None),
+        ("null", "db", None),
+        ("staging", "db.test.svc", Some("db-2")),
+    ] {
+        let api = format!(
+            "{{kind: Pod, metadata: {{name: api, namespace: {space}}}, spec: {{containers: [{{image: a,
+              env: [{{name: DB_HOST, value: {host}}}, {{name: DB_PORT, value: '5432'}}]}}]}}}}"
+        );
+        let imported = import(&[database("prod"), database("test"), api].join("\n---\n"));
+        assert_eq!(job(&imported, "api")["calls"][0].as_str(), called, "{host} in {space}");
+        assert_eq!(imported.jobs["api"].contains("only in another namespace"), called.is_none());
+        assert!(imported.jobs["db-2"].contains("its job is named db-2"));
+    }
+}
