@@ -159,7 +159,13 @@ impl<'a> Survey<'a> {
             || most(&|it| it.is_saturated());
         let seconds = mean(&|_, usage| usage.samples as f32);
         let pressure = mean(&|it, _| self.pressure(it));
+        // A budget stays spent after the failures have ended, and the present rate did not cause those.
+        let has_recovered = mean(&|it, usage| {
+            let outcomes = usage.breach.outcomes;
+            u8::from(outcomes.failed > outcomes.late && it.totals().clean_seconds > 0).into()
+        }) >= 0.5;
         let is_knee = at_limit
+            && !has_recovered
             && !pressed
             && (pressure < LEAST_PRESSURE || most(&|it| is_batch_cleared(self, it.host)))
             && seconds >= PROOF_SECONDS

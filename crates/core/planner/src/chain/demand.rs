@@ -113,6 +113,12 @@ impl<'a> Survey<'a> {
         names.filter(|it| *it != spec.name).map(with_job).collect()
     }
 
+    /// The requests a second that its callers' promises ask of `job`, if that is more than it promises.
+    pub(crate) fn callers_rate(&self, job: &'a Job) -> Option<f32> {
+        let promised = job.spec().template.promise.as_ref()?.rate as f32;
+        Some(Demands::new(self, None).on(job).all).filter(|it| *it > SLACK * promised)
+    }
+
     /// What its callers need of `job`, if it may grow and that is more than it promises. A replica with
     /// volumes is never removed, so another job's file adds none.
     pub(crate) fn callers_need(&self, job: &'a Job) -> Option<Need> {
@@ -121,8 +127,7 @@ impl<'a> Survey<'a> {
         if max_replicas <= replicas || job.has_volumes() {
             return None;
         }
-        let rate = Demands::new(self, None).on(job).all;
-        (rate > SLACK * promise.rate as f32).then_some(())?;
+        let rate = self.callers_rate(job)?;
         let known = self.model(job).map(|it| it.rate(self.room(job).low));
         let sized = even_rate(promise, self.survivors(spec, replicas));
         let each =

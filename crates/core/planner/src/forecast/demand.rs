@@ -40,6 +40,8 @@ pub(super) struct Demand<'a> {
     widened: u32,
     /// Today's replicas that are left with a host lost.
     survivors: u32,
+    /// What the promises of its callers ask of each of those.
+    callers_duty: f32,
 }
 
 pub(super) struct Present {
@@ -69,16 +71,19 @@ impl Size {
     }
 }
 
-/// How many times its promised rate a service gets today, if that is more than 1.
-fn beyond_its_promise(survey: &Survey, job: &Job) -> f32 {
+/// How many times its promised rate a service gets today, or is asked for by its callers' promises. At least 1.
+fn beyond_its_promise<'a>(survey: &Survey<'a>, job: &'a Job) -> f32 {
     let Some(promise) = &job.spec().template.promise else { return 1.0 };
     let replicas = survey.replicas(job);
     let traffic: f32 = replicas.iter().filter_map(|it| Some(it.measured?.1.recent.rate)).sum();
-    Some(traffic / promise.rate as f32).filter(|it| *it > USE_TOLERANCE).unwrap_or(1.0)
+    let traffic = Some(traffic).filter(|it| *it > USE_TOLERANCE * promise.rate as f32);
+    let rates = traffic.into_iter().chain(survey.callers_rate(job));
+    rates.map(|it| it / promise.rate as f32).fold(1.0, f32::max)
 }
 
 impl<'a> Demand<'a> {
     /// A service that was not named grows as much as the caller that grows most, which errs high.
+    /// One with `every_host` grows with the hosts instead.
     pub(super) fn of_all(
         survey: &Survey<'a>,
         what_if: &WhatIf,
@@ -102,16 +107,29 @@ impl<'a> Demand<'a> {
                 *most = if *growth > most.0 { (*growth, caller.id) } else { *most };
             }
         }
+        let is_resident = |job: &&Job| job.spec().template.every_host;
+        let residents = Vec::from_iter(services(survey.ledger).filter(is_resident));
         let demands = asked.into_iter().map(|(job, today, growth)| {
-            let caller = callers.get(&job.id).filter(|_| !what_if.named.contains_key(&job.id));
+            let is_named = what_if.named.contains_key(&job.id);
+            if is_resident(&job) {
+                return Self::new(survey, job, if is_named { growth } else { 1.0 }, &[], stock);
+            }
+            let caller = callers.get(&job.id).filter(|_| !is_named);
             let caller = caller.filter(|(theirs, _)| *theirs > growth);
-            let times = today * caller.map_or(growth, |it| it.0);
-            Self { follows: caller.map(|it| it.1), ..Self::new(survey, job, times, stock) }
+            let (growth, follows) = (caller.map_or(growth, |it| it.0), caller.map(|it| it.1));
+            Self { follows, ..Self::new(survey, job, today * growth, &residents, stock) }
         });
         demands.collect()
     }
 
-    fn new(survey: &Survey<'a>, job: &'a Job, times: f32, stock: &mut Stock<'a>) -> Self {
+    /// The `residents` have a replica on each host that suits them.
+    fn new(
+        survey: &Survey<'a>,
+        job: &'a Job,
+        times: f32,
+        residents: &[&Job],
+        stock: &mut Stock<'a>,
+    ) -> Self {
         let (ledger, mut spec) = (survey.ledger, job.current.spec.clone());
         if times != 1.0
             && let Some(promise) =
@@ -124,6 +142,10 @@ impl<'a> Demand<'a> {
         let model = [job.size(), least].into_iter().find_map(|it| stock.pools[pool].model(it));
         let routing = model.and_then(|it| survey.digest(it)).map(|it| it.router_cpu);
         let capacity = model.map_or(Millicores(u32::MAX), |it| it.hello.capacity.cpu);
+        let is_there =
+            |job: &&&Job| model.is_some_and(|it| ledger.missing_label(it, job.spec()).is_none());
+        let taken: Resources = residents.iter().filter(is_there).map(|it| it.size()).sum();
+        let survivors = Losses::survivors_for_a_deploy(ledger, job);
 
         let current = replicas.iter().filter(|it| job.is_current(it.task));
         let mut places = BTreeMap::from_iter(current.map(|it| {
@@ -149,11 +171,17 @@ impl<'a> Demand<'a> {
             present: places.into_values().collect(),
             times,
             follows: None,
-            room: capacity - routing.unwrap_or_default(),
+            room: capacity - routing.unwrap_or_default() - taken.cpu,
             load: loads.fold(0.0, f32::max),
             widened: widened.min(job.spec().shape.most()),
-            survivors: Losses::survivors_for_a_deploy(ledger, job),
+            survivors,
+            callers_duty: survey.callers_duty(job)(survivors),
         }
+    }
+
+    /// Whether it has a replica on each host. It is then part of a host's cost, and no reason to keep one.
+    pub(super) fn is_resident(&self) -> bool {
+        self.spec.template.every_host
     }
 
     fn rate(&self) -> Option<f32> {
@@ -172,7 +200,7 @@ impl<'a> Demand<'a> {
     /// What a replica is promised to serve today, with a host lost.
     fn duty_today(&self) -> f32 {
         let promise = self.job.spec().template.promise.as_ref();
-        promise.map_or(1, |it| it.rate) as f32 / self.survivors as f32
+        (promise.map_or(1, |it| it.rate) as f32 / self.survivors as f32).max(self.callers_duty)
     }
 
     /// Its size in a cell where this many `hosts` suit it.

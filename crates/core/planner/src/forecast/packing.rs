@@ -33,6 +33,8 @@ pub(super) struct Packing<'a> {
     real: Survey<'a>,
     stock: &'a Stock<'a>,
     demands: &'a [Demand<'a>],
+    /// Those with a replica on each host, and what one reserves.
+    residents: Vec<(&'a Demand<'a>, Resources)>,
     cell: Supposed,
     fleet: Fleet,
     /// The real hosts that are in use.
@@ -58,10 +60,13 @@ enum Next {
 
 impl<'a> Packing<'a> {
     pub(super) fn new(real: Survey<'a>, stock: &'a Stock<'a>, demands: &'a [Demand<'a>]) -> Self {
+        let each = |it: &Demand<'a>| Resources { cpu: it.size(&real, 1).cpu, ..it.job.size() };
+        let residents = demands.iter().filter(|it| it.is_resident()).map(|it| (it, each(it)));
         Self {
             real,
             stock,
             demands,
+            residents: residents.collect(),
             cell: Supposed::new(real.ledger),
             fleet: Fleet::default(),
             kept: BTreeSet::new(),
@@ -90,9 +95,16 @@ impl<'a> Packing<'a> {
         self.cover_the_sums()?;
         loop {
             let hosts = |demand: &Demand| self.pools[demand.pool].1;
-            let sizes =
+            let mut sizes =
                 Vec::from_iter(self.demands.iter().map(|it| it.size(&self.real, hosts(it))));
             if self.place_all(&sizes, is_wanted)? {
+                let is_needed = |id: &&HostId| self.kept.contains(id) || self.used.contains(id);
+                for (demand, size) in self.demands.iter().zip(&mut sizes) {
+                    let job = self.cell.ledger().job(demand.job.id);
+                    if let Some(job) = job.filter(|_| demand.is_resident()) {
+                        size.replicas = job.live.values().filter(is_needed).count() as u32;
+                    }
+                }
                 return Ok(sizes);
             }
         }
@@ -113,15 +125,44 @@ impl<'a> Packing<'a> {
         let (ledger, view) = (self.cell.ledger(), self.real.view(self.real.ledger.host(model)));
         let host = ledger.host(id);
         self.fleet.suppose_calm(host, ledger.version(), view, self.real.now);
+        let taken: Resources = self.residents_of(id, model).map(|it| it.1).sum();
+        // If they would fill it, the placement says so. The sums would ask for hosts without end.
+        let is_usable = |it: &Resources| it.cpu.0 > 0 && it.memory.0 > 0;
+        let room = Some(host.hello.capacity - taken).filter(is_usable);
         for (pool, (_, count, capacity)) in self.stock.pools.iter().zip(&mut self.pools) {
-            if pool.hosts.contains(&model) && (id == model || pool.can_grow()) {
-                (*count, *capacity) = (*count + 1, *capacity + host.hello.capacity);
+            if pool.has(id, model) {
+                (*count, *capacity) = (*count + 1, *capacity + room.unwrap_or(host.hello.capacity));
             }
         }
         if id == model {
             self.kept.insert(id);
         } else {
             self.added.push((id, model));
+        }
+        self.house_residents(id, model);
+    }
+
+    fn residents_of(
+        &self,
+        id: HostId,
+        model: HostId,
+    ) -> impl Iterator<Item = (&'a Demand<'a>, Resources)> {
+        self.residents.iter().copied().filter(move |it| self.stock.pools[it.0.pool].has(id, model))
+    }
+
+    /// Books the replicas that `id` has for being a host, once the placement has begun.
+    fn house_residents(&mut self, id: HostId, model: HostId) {
+        for (Demand { job, .. }, each) in Vec::from_iter(self.residents_of(id, model)) {
+            let ledger = self.cell.ledger();
+            let is_missing = ledger.job(job.id).is_some()
+                && ledger.host(id).tasks.values().all(|it| it.job != job.id);
+            if is_missing && self.book(job.id, None, id, each.cpu).is_none() {
+                let (name, host) =
+                    (self.real.job_name(job.id), self.real.ledger.host(model).name());
+                let reason = format!("{name} would have no room for a replica of {each} on {host}");
+                let shortage = Shortage::NoHost(job.name().clone());
+                self.stuck.entry(job.id).or_insert(Bottleneck { shortage, covers: 0.0, reason });
+            }
         }
     }
 
@@ -176,7 +217,7 @@ impl<'a> Packing<'a> {
     fn cover_the_sums(&mut self) -> Result<(), Unanswered> {
         let (stock, mut replicas) = (self.stock, 0);
         let mut needs = BTreeMap::<usize, (&Demand, Resources)>::new();
-        for demand in self.demands.iter().filter(|it| it.model.is_some()) {
+        for demand in self.demands.iter().filter(|it| it.model.is_some() && !it.is_resident()) {
             let size = demand.size(&self.real, Unanswered::MAX_HOSTS);
             replicas += u64::from(size.replicas);
             needs.entry(demand.pool).or_insert((demand, <_>::default())).1 +=
@@ -213,6 +254,7 @@ impl<'a> Packing<'a> {
         self.keep_in_place(sizes);
         let (before, mut rng) = ((self.hosts(), self.kept.len()), SmallRng::seed_from_u64(0));
         let mut order = Vec::from_iter(self.demands.iter().zip(sizes));
+        order.retain(|it| !it.0.is_resident());
         order.sort_by_key(|(it, size)| {
             (self.stock.pools[it.pool].hosts.len(), Reverse((size.cpu, it.job.size().memory)))
         });
@@ -265,14 +307,17 @@ impl<'a> Packing<'a> {
         Ok(Next::Retry)
     }
 
-    /// Whether a host that was added for the likes of `demand` has taken nothing.
+    /// Whether a host that was added for the likes of `demand` has taken nothing but its residents.
     fn has_an_empty_host_for(&self, demand: &Demand) -> bool {
         let alike =
             self.added.iter().filter(|it| demand.model.is_some_and(|model| model.id == it.1));
-        alike.map(|it| self.cell.ledger().host(it.0)).any(|host| host.tasks.is_empty())
+        let is_resident = |job| self.residents.iter().any(|it| it.0.job.id == job);
+        let mut hosts = alike.map(|it| self.cell.ledger().host(it.0));
+        hosts.any(|host| host.tasks.values().all(|it| is_resident(it.job)))
     }
 
-    /// Starts afresh, with the replicas that fit where they are at their new sizes. Those with volumes come first.
+    /// Starts afresh, with the replicas that fit where they are at their new sizes. Residents come first,
+    /// and then those with volumes.
     fn keep_in_place(&mut self, sizes: &[Size]) {
         self.cell.clear();
         self.fleet.supposed.fill(<_>::default());
@@ -288,8 +333,16 @@ impl<'a> Packing<'a> {
                     && self.stock.pools[demand.pool].hosts.contains(&it.host)
                     && (it.is_bound || demand.spec.spread.is_some() || *count <= size.on_one_host)
             });
+            if demand.is_resident() {
+                for it in Vec::from_iter(present) {
+                    self.book(demand.job.id, it.task, it.host, size.cpu_for(it.cpu));
+                }
+                continue;
+            }
             staying.extend(present.take(size.replicas as usize).map(|it| (demand, size, it)));
         }
+        let hosts = self.kept.iter().map(|id| (*id, *id)).chain(self.added.iter().copied());
+        Vec::from_iter(hosts).into_iter().for_each(|(id, model)| self.house_residents(id, model));
         staying.sort_by_key(|(.., it)| !it.is_bound);
         let mut grown = BTreeMap::<HostId, Vec<TaskRef>>::new();
         for (demand, size, replica) in staying {

@@ -41,6 +41,11 @@ impl<'a> Pool<'a> {
         self.kinds.iter().copied().find(|host| size.fits(host.hello.capacity))
     }
 
+    /// Whether it has `id`, which is the real host `model` or a copy of it.
+    pub(super) fn has(&self, id: HostId, model: HostId) -> bool {
+        self.hosts.contains(&model) && (id == model || self.can_grow())
+    }
+
     /// No added host could have the name that it requires.
     pub(super) fn can_grow(&self) -> bool {
         !self.spec.require.contains_key("host")

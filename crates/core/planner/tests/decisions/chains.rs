@@ -187,3 +187,19 @@ fn a_cycle_counts_each_promise_once() {
     assert_eq!(totals(&links), [("store", Some(200.0), LinkVerdict::Fits)]);
     assert!(links[0].message.contains("it calls back up the chain"));
 }
+
+#[test]
+fn a_forecast_sizes_a_dependency_for_what_its_callers_promise() {
+    use tailbound_planner::{Traffic, WhatIf};
+    let store = file("store", 200, "max_replicas = 40");
+    let mut world = with(&[file("web", 400, "calls = ['store']"), store]);
+    call(&mut world, 90, &[("web", "store", 2.0)]);
+    let of_store = |traffic| {
+        let what_if = WhatIf { named: [(world.job("web").id, traffic)].into(), ..<_>::default() };
+        world.survey().forecast(&what_if, &|| true).unwrap().services.remove(1)
+    };
+    let asked = [Traffic::Times(1.0), Traffic::Times(2.0), Traffic::Rate(4000)].map(of_store);
+    let rates = asked.each_ref().map(|it| it.rate.unwrap());
+    assert_eq!(rates, [800, 1600, 8000]);
+    assert_eq!(asked[0].replicas, world.job("store").current.replicas);
+}

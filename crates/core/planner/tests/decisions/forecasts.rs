@@ -316,3 +316,34 @@ fn separate_pools_get_the_peak_of_reservations_and_only_the_batch_work_that_fini
     let sample = world.survey().cell_use(UnixMillis(31_000), 1.0);
     assert_eq!((sample.hosts, sample.capacity), (5, 16.0));
 }
+
+#[test]
+fn a_job_on_every_host_is_a_cost_of_each_host_and_no_reason_to_keep_one() {
+    let ship = "ship x; every_host = true; cpu = 2";
+    let web = |replicas| {
+        format!("web x; class = 'reserved'; cpu = 1; replicas = {replicas}; replace = 'stop-first'")
+    };
+    let answer = |world: &World, removed| {
+        let outlook = ask(world, &WhatIf { removed, ..WhatIf::default() });
+        assert!(shortages(&outlook).iter().all(|it| *it == Shortage::Hosts), "{outlook:?}");
+        (change(&outlook), outlook.services[0].replicas)
+    };
+    let small = cell(10, 4.0, [ship, &web(8)]);
+    assert_eq!([0, 3, 8].map(|it| answer(&small, it)), [((0, 6), 4), ((0, 3), 4), ((2, 0), 4)]);
+    let large = cell(80, 4.0, [ship, &web(160)]);
+    assert_eq!(answer(&large, 10), ((10, 0), 80));
+}
+
+#[test]
+fn hosts_that_are_added_for_traffic_get_a_replica_of_a_job_on_every_host() {
+    let web = tested("web", 3000, "replicas = 3; max_replicas = 900");
+    let [bare, shipped] = [vec![&*web], vec!["ship x; every_host = true; cpu = 1", &web]];
+    let [bare, shipped] = [bare, shipped].map(|jobs| cell(4, 4.0, jobs));
+    for times in [10.0, 100.0] {
+        let outlook = ask(&shipped, &all(&shipped, times));
+        assert_eq!(shortages(&outlook), [Shortage::Hosts]);
+        let (added, ship) = (change(&outlook).0, &outlook.services[0]);
+        assert_eq!((ship.replicas, ship.reserved.cpu.0), (4 + added, 1000 * (4 + added)));
+        assert!(added > change(&ask(&bare, &all(&bare, times))).0);
+    }
+}

@@ -297,3 +297,22 @@ fn a_version_that_was_acquitted_is_not_named_as_the_cause() {
         assert_eq!(blame, expected, "{text}");
     }
 }
+
+#[test]
+fn failures_that_have_ended_at_the_same_rate_teach_no_limit() {
+    let mut world = World::new(4, 8.0);
+    let light = Program { cores: 0.1, ..HEALTHY };
+    world.programs.insert("w1", Program { requests: 50, ..light });
+    world.accept("web w1; promise; replicas = 2");
+    world.run(60);
+    world.programs.insert("w1", Program { failed: 100, ..light });
+    world.run(20);
+    let budget = tailbound_wire::ErrorBudget {
+        state: tailbound_wire::BudgetState::Breached,
+        ..light.budget
+    };
+    world.programs.insert("w1", Program { budget, ..light });
+    world.run(20);
+    let points = world.survey().capacity(world.job("web")).unwrap().points;
+    assert!(points.iter().all(|it| it.held || !it.origin.tells_tail()), "{points:?}");
+}
