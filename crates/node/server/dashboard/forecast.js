@@ -135,7 +135,7 @@ const serviceTable = (services) =>
     { key: (it) => it.job, empty: "No service reserves anything." },
     {
       Service: (it) => link("job", it.job),
-      Traffic: (it) => html("span", {}, `${it.times}x`, ...(it.follows ? [", as ", link("job", it.follows)] : [])),
+      Traffic: (it) => html("span", {}, `${it.times}x`, ...(it.follows ? [", for ", link("job", it.follows)] : [])),
       Rate: (it) => (it.rate === null ? "" : `${number(it.rate)}/s`),
       Replicas: (it) => change(it.replicas_now, it.replicas),
       Cores: (it) => change(it.cpu_now, it.cpu),

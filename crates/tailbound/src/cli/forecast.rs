@@ -98,7 +98,7 @@ fn print_services(services: &[ServiceForecast]) {
     let change =
         |now: String, then: String| if now == then { now } else { format!("{now} to {then}") };
     let row = |it: &ServiceForecast| {
-        let caller = it.follows.as_ref().map(|caller| format!(", as {caller}"));
+        let caller = it.follows.as_ref().map(|caller| format!(", for {caller}"));
         row![
             &it.job,
             format!("{}x{}", it.times, caller.unwrap_or_default()),

@@ -133,9 +133,9 @@ fn print_job(job: &Job, tasks_shown: usize) {
     if let Some(held) = &summary.throttled {
         fact("Throttled", Text::styled(WARN, throttling(held)));
     }
-    if let Some(schedule) = job.spec["schedule"].as_str() {
+    if let Some(schedule) = schedule(&job.spec) {
         let next = summary.next_run.map(|at| format!(", next at {}", words::time(at)));
-        fact("Schedule", format!("{schedule} (UTC){}", or_blank(next)).into());
+        fact("Schedule", format!("{schedule}{}", or_blank(next)).into());
     }
     if !job.failed_indexes.is_empty() {
         fact("Failed", Text::styled(BAD, format!("indexes {}", job.failed_indexes)).one_line(400));
@@ -303,5 +303,20 @@ fn a_version_that_is_being_undone_is_not_called_old() {
     let lines = task_table(&[5, 6, 7].map(task), false, Some(6)).lines();
     for (line, text) in lines.iter().zip(["VERSION", "(old version)", "(failed version)", "7"]) {
         assert!(format!("{line:?}").contains(text), "{line:?}");
+    }
+}
+
+fn schedule(spec: &serde_json::Value) -> Option<String> {
+    let zone = spec["time_zone"].as_str().unwrap_or("UTC");
+    Some(format!("{} ({zone})", spec["schedule"].as_str()?))
+}
+
+#[test]
+fn a_schedule_is_shown_with_its_own_time_zone() {
+    for (field, zone) in [("", "UTC"), ("time_zone = 'Europe/Berlin'", "Europe/Berlin")] {
+        let file =
+            format!("name = 'a'\ncommand = ['a']\ntasks = 1\nschedule = '30 2 * * *'\n{field}");
+        let spec = tailbound_jobfile::to_json(&tailbound_jobfile::parse(&file).unwrap());
+        assert_eq!(schedule(&spec), Some(format!("30 2 * * * ({zone})")));
     }
 }

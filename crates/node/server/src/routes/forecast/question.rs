@@ -19,6 +19,10 @@ const FACTORS: std::ops::RangeInclusive<f32> = 0.01..=100.0;
 pub fn read(ledger: &Ledger, scope: &Scope, query: &ForecastQuery) -> ApiResult<WhatIf> {
     let mut what_if = WhatIf { removed: query.remove.unwrap_or(0), ..WhatIf::default() };
     let (invalid, mut for_all) = (|cause: String| ApiError::invalid("traffic", cause), None);
+    if query.traffic.as_deref().is_some_and(has_lost_a_plus) {
+        let cause = "a percentage follows a space, which is what + means in a URL; write %2B for +, or remove the space";
+        return Err(invalid(cause.into()));
+    }
     for item in items(query.traffic.as_deref()) {
         let Some((name, change)) = item.split_once('=') else {
             if for_all.replace(factor(item).map_err(invalid)?).is_some() {
@@ -49,6 +53,14 @@ pub fn read(ledger: &Ledger, scope: &Scope, query: &ForecastQuery) -> ApiResult<
         what_if.lost.extend(hosts(ledger, item)?);
     }
     Ok(what_if)
+}
+
+/// Whether "+50%" may have been decoded to " 50%", which would read as half.
+fn has_lost_a_plus(list: &str) -> bool {
+    list.split([',', '=']).any(|part| {
+        let number = part.strip_prefix(' ').and_then(|it| it.trim_end().strip_suffix('%'));
+        number.is_some_and(|it| it.starts_with(|it: char| it.is_ascii_digit() || it == '.'))
+    })
 }
 
 /// The items between commas. A comma between two digits is part of a number.
@@ -112,6 +124,8 @@ fn traffic_is_read_as_people_write_it_or_refused() {
     for doubled in ["2x", "2X", "x2", "2×", "2", " 2.0 x ", "+100%", "200%", "+100 %"] {
         assert_eq!(factor(doubled), Ok(2.0), "{doubled}");
     }
+    assert!([" 50%", "2x,web= 50%"].into_iter().all(has_lost_a_plus));
+    assert!(!["50%", "web= +50%", " 2x, web=50 %"].into_iter().any(has_lost_a_plus));
     assert_eq!(factor("-50%"), Ok(0.5));
     for bad in ["0x", "-2x", "101x", "NaN", "inf", "2,5x", "twice", "x", "-100%"] {
         assert!(factor(bad).is_err(), "{bad}");
