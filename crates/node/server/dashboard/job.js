@@ -44,7 +44,9 @@ export async function jobPage(name, query) {
     outputSection(name),
     versionSection(name),
   ]);
-  const schedule = job.next_run ? [`runs on ${job.spec.schedule} (${job.spec.time_zone ?? "UTC"}), next at ${moment(job.next_run)}`] : [];
+  const schedule = job.next_run
+    ? [`runs on ${job.spec.schedule} (${job.spec.time_zone ?? "UTC"}), next at ${moment(job.next_run)}`]
+    : [];
   const unheard = `The hosts of ${counted(job.unheard_tasks, "task")} are not heard, so their requests and throttles are unknown.`;
   const exposed = [job.spec.expose ?? []].flat().map(({ host, path }) => `exposed at ${host}${path ?? ""}`);
   const facts = [job.promise ?? job.class, `version ${job.version}`, job.state, ...schedule, ...exposed].join(" · ");

@@ -149,7 +149,7 @@ type Job = JobSummary & {
   notes: Note[];
   rollout: { version: number; state: string; reason: string | null; canary?: Canary } | null;
   promotion?: ClusterEvent;
-  spec: { schedule?: string; expose?: Exposure | Exposure[] };
+  spec: { schedule?: string; time_zone?: string; expose?: Exposure | Exposure[] };
   calls?: Call[];
   tasks: Task[];
   next?: string;
