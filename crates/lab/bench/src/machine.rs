@@ -100,11 +100,7 @@ pub(crate) fn run(options: Options) -> Result<()> {
     if machine.run.part.policy == Policy::BatchSpeeds {
         return machine.write(Watched::default(), machine.time_batch_work()?);
     }
-    // The clients have real-time priority on the first CPU, and would hold up a proxy's threads there.
-    let is_split = matches!(machine.role, Role::Client(_)) && machine.cpus.count() > 1;
-    vitals::confine(machine.cpus.iter().take(if is_split { 1 } else { usize::MAX }))?;
     let vitals = vitals::watch(machine.run.clone(), machine.cpus.clone(), machine.key.clone());
-    vitals::confine(machine.cpus.iter().skip(is_split.into()))?;
     let seen = match machine.role {
         Role::Host(host) => machine.be_host(host),
         Role::Client(block) => machine.be_client(block),
