@@ -25,7 +25,7 @@ The bad seconds of `search` and `assets` alone were mostly shorter waits of the 
 Three things seem to turn a hiccup into such a burst. The trace shows the first two, and the third is from reading the code.
 
 - **The gateway ran on a work-stealing runtime,** which [costs the router a third more CPU](router-cost.md#http11) than a runtime for each thread. Its threads queued behind each other, and yielded on each other's locks.
-- **It had four threads for three CPUs.** The benchmark's clients have real-time priority on the fourth. HAProxy was given three threads.
+- **It has little CPU to spare.** It has four, and the benchmark's clients take half of one at real-time priority.
 - **It took its own stall for its replicas'.** Every open request became overdue at once, and was hedged or reported to a witness. Each cancelled hedge closed a connection. Every replica then looked suspect, so each new request first opened a socket to ask whether the host was alive.
 
 ## What changed
@@ -33,12 +33,30 @@ Three things seem to turn a hiccup into such a burst. The trace shows the first 
 - The gateway serves each client's connection on one thread, as a host's router does, with a thread for each CPU. The price is that one HTTP/2 connection gets one thread.
 - A proxy whose timer fires late waits that much longer before it hedges or complains. It also reads the answers that have arrived before it asks whether a host is alive.
 - Threads that carry requests no longer write the endpoints' files, or wait for a lock that is held while one is read.
-- The benchmark keeps gateways and HAProxy off its clients' CPU.
+
+## What that gained
+
+Each row is **one run** of 45 s, with no kernel probes. The targets were fixed at twice the usual own p99s: 12.4, 15.2, 12.4, 6.0 and 4.6 ms. Work includes unfinished tasks.
+
+| Gateway | Its CPUs | Seed | Stolen | Bad windows | Its cores | Work |
+|---|---|--:|--:|--:|--:|--:|
+| **New** | Four, one shared with the clients | 3 | 0.0% | 0 of 195 | 1.6 | 370 |
+| New | Three of its own | 3 | 0.8% | 23 of 180 | 1.7 | 307 |
+| New | Three of its own | 1 | 0.1% | 12 of 192 | 1.7 | 382 |
+| Sixteen new ones, of one thread each | Three of their own | 3 | 0.0% | 160 of 195 | 2.8 | 324 |
+| Work stealing, as before | Four, one shared | 3 | 18% | Void | 1.9 | |
+| Work stealing, with the other changes | Three of its own | 3 | 14% | Void | 1.9 | |
+
+Other tenants spoiled both runs with work stealing, so **no change has a gain measured by itself.**
+
+**The gateway is still the bottleneck.** It takes about 0.2 ms of CPU for each request here, the kernel's delivery to the next machine included. With three CPUs it still had bursts, of at most 47 ms where the traced ones reached 1 s.
+Sixteen gateways use up the CPUs that one machine can spare for them, so `--callers 16` now measures that shortage, and says nothing about routing. The next step is a profile of the gateway under this load.
 
 ## Wrong guesses
 
 - **Kernel locks.** No burst had one. The many waits in `d_alloc_parallel` were an error of the probe, which had missed a wake-up.
 - **Huge pages in the gateway.** They had [stalled the lab's service](benchmark.md), but the bursts stayed without them. Gateways and routers keep small pages all the same, since their memory then follows their load.
+- **That the clients were in the gateway's way.** Keeping it off their CPU left it three, and made things worse. That change was reverted.
 - **Start-ups.** A replica that is not ready now comes last among a host's committed tasks, for as long as it gets its reservation. In these runs 10 to 14 replicas were added in the first 3 s. That cost no window before the change, and one second of two services after it, so no gain is shown.
 
 ## Not changed
