@@ -67,7 +67,7 @@ We suspected a regression, and there was none. Side by side on a fast machine, 0
 | More CPUs in proportion to a yardstick's wall time | Rejected by a third: one stray process doubled the allowance |
 | The same, on that reader's conditions | Kept |
 
-The run now gets the computing power of eight reference CPUs. The yardstick is compiled, and its least CPU time counts. A machine must be 1.25 times slower to give any more CPUs, it gives 16 at most, and the run fails if the yardstick is clearly faster afterwards.
+Each fault run now gets the computing power of eight reference CPUs. The yardstick is compiled, and its least CPU time counts. A machine must be 1.25 times slower to give any more CPUs, it gives 16 at most, and the run fails if the yardstick is clearly faster afterwards.
 On more and slower CPUs there is less contention than on eight. No slow machine has tried this, and stolen time can still fail the run.
 
 **A test of shared memory** failed once, while 30 GB of other tmpfs files were being freed. The agent reads the whole machine's shared memory, so that is the likely cause.
@@ -76,3 +76,4 @@ On more and slower CPUs there is less contention than on eight. No slow machine 
 That looks like the second at 0.995 above, but this build also calls three more kinds of request unknown, so rule those out first.
 
 **The first and third quarters** failed on the slow machine too, and their output was cut off. Both then passed on four CPUs of which a real-time program took 35%, so they are not traced. A run now ends with the first lines of each failure.
+The short run failed on four CPUs, which were 85 to 100% busy: an idle-priority task on a host's one CPU did not start within 60 s. So these runs need over three CPUs, and a slow machine leaves them little room on eight.

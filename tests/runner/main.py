@@ -11,7 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
 
 import plan
@@ -48,22 +48,29 @@ def line(outcome: Outcome) -> str:
     return f"{'FAIL' if outcome.failure else 'ok':4} {outcome.seconds:6.1f} s  {outcome.job.lane:10} {outcome.job.name}"
 
 
-def with_its_power(job: Job) -> Job:
-    if not job.power:
-        return job
-    cpus = speed.equivalent(job.power)
-    print(f"{job.name} gets {cpus} of this machine's CPUs, for {job.power} of the reference speed.", flush=True)
-    return dataclasses.replace(job, cpus=cpus)
+def run_phase(jobs: list[Job], at_once: int | None) -> Generator[Outcome, None, None]:
+    """The machine's speed is measured before and after the phase, when nothing else runs."""
+    given = {power: speed.equivalent(power) for power in {job.power for job in jobs if job.power}}
+    outcomes = pool.run([dataclasses.replace(job, cpus=given[job.power]) if job.power else job for job in jobs], LOGS, at_once)
+    if all(cpus == power for power, cpus in given.items()):
+        yield from outcomes
+        return
+    for power, cpus in given.items():
+        print(f"This machine is slow, so {cpus} of its CPUs stand for {power}.", flush=True)
+    ended = list(outcomes)
+    too_many = {power for power, cpus in given.items() if speed.was_too_many(cpus, power)}
+    for outcome in ended:
+        if outcome.job.power in too_many:
+            outcome.failure = outcome.failure or "got too many CPUs, since the machine became faster"
+        yield outcome
 
 
 def run_in_phases(jobs: list[Job]) -> Iterator[Outcome]:
     for phase, at_once in PHASES.items():
-        if own := [with_its_power(job) for job in jobs if job.phase == phase]:
+        if own := [job for job in jobs if job.phase == phase]:
             began = time.monotonic()
-            with contextlib.closing(pool.run(own, LOGS, at_once)) as outcomes:
+            with contextlib.closing(run_phase(own, at_once)) as outcomes:
                 for outcome in outcomes:
-                    if outcome.job.power and not outcome.failure and speed.was_too_many(len(outcome.cpus), outcome.job.power):
-                        outcome.failure = "got too many CPUs, since the machine became faster"
                     yield outcome
                     if outcome.failure and phase == "deterministic":
                         return
