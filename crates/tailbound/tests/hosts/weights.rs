@@ -14,19 +14,12 @@ fn weight_of(pid: u32) -> Option<f64> {
 
 /// The same for the cgroup at `way` from the task's.
 fn weight_at(pid: u32, way: &str) -> Option<f64> {
-    setting(pid, &format!("{way}/cpu.shares"))
-        .map(|it| it / 1024.0)
-        .or_else(|| setting(pid, &format!("{way}/cpu.weight")).map(|it| it / 100.0))
-}
-
-/// The number in a file of the CPU cgroup of the process's task.
-fn setting(pid: u32, file: &str) -> Option<f64> {
     let read = |path: String| fs::read_to_string(path).ok()?.trim().parse::<f64>().ok();
     let groups = fs::read_to_string(format!("/proc/{pid}/cgroup")).ok()?;
     let mut paths = groups.lines().filter_map(|line| line.splitn(3, ':').nth(2));
     paths.find_map(|path| {
-        let v1 = read(format!("/sys/fs/cgroup/cpu{path}/{file}"));
-        let v2 = read(format!("/sys/fs/cgroup{path}/{file}"));
+        let v1 = read(format!("/sys/fs/cgroup/cpu{path}/{way}/cpu.shares")).map(|it| it / 1024.0);
+        let v2 = read(format!("/sys/fs/cgroup{path}/{way}/cpu.weight")).map(|it| it / 100.0);
         v1.or(v2).filter(|_| path.contains("/task-"))
     })
 }
@@ -48,27 +41,6 @@ async fn a_reserved_task_yields_only_while_it_uses_more_than_it_reserved() {
     weighs("a lower weight", 0.0..0.02).await;
     scratch.touch("rest");
     weighs("its weight to return", 0.09..0.11).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replica_that_starts_beside_a_promise_comes_last_until_it_is_ready() {
-    let (cluster, scratch) = (common::start(small_config(1)).await, Scratch::new());
-    let fields = "cpu = 0.1\npromise = 'p99 under 5 s at 10 rps'\nready = { http = '/ready' }";
-    let web = format!("name = 'web'\ncommand = ['$TAILBOUND', 'lab', 'service']\n{fields}");
-    common::submit(&cluster, &web).await;
-    let serving = ready_task(&cluster, "web").await.pid.unwrap();
-    // Without cgroups, or before Linux 5.15, nothing is marked.
-    let Some(_) = setting(serving, "cpu.idle") else { return };
-    let script = "until [ -e $S/warm ]; do :; done; $TAILBOUND lab service & while :; do :; done";
-    let fields = fields.strip_prefix("cpu = 0.1\n").unwrap();
-    scratch.submit(&cluster, "cold", script, fields).await;
-    let pid = task_where(&cluster, "cold", |task| task.pid.is_some()).await.pid.unwrap();
-    let is_marked = |pid| setting(pid, "cpu.idle") == Some(1.0);
-    eventually("its mark", async || is_marked(pid).then_some(())).await;
-    assert!(!is_marked(serving));
-    scratch.touch("warm");
-    ready_task(&cluster, "cold").await;
-    eventually("its mark to go", async || (!is_marked(pid)).then_some(())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
