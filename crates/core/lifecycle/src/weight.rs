@@ -29,8 +29,6 @@ const LEAST_DIVISOR: u32 = 4;
 /// A task hogs once it has overrun for this long, and used at least these cores all the while.
 const HOG_TIME: Duration = Duration::from_secs(3);
 const HOG_CORES: f64 = 0.3;
-/// A task that is starting makes way until it is this many seconds of its reservation behind.
-const START_SHORTFALL: f64 = 0.5;
 
 /// A host's committed tasks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,8 +37,6 @@ pub struct Company {
     pub reserved: Millicores,
     /// Whether any has a promise, or is waited for by one.
     pub serves_a_promise: bool,
-    /// Whether one of those is ready for requests.
-    pub takes_requests: bool,
 }
 
 /// How far one committed task has run ahead of its reservation.
@@ -52,8 +48,6 @@ pub struct Overrun {
     debt: f64,
     /// The same, beyond the whole of its reservation.
     excess: f64,
-    /// How far it has stayed below that.
-    shortfall: f64,
     /// That reservation.
     reserved: Millicores,
     yielding: bool,
@@ -80,9 +74,8 @@ impl Overrun {
             let spent = used.saturating_sub(before).as_secs_f64() / reserved.cores().max(0.001);
             let due = share * now.since(then).as_secs_f64();
             self.debt = (self.debt + spent - due).clamp(0.0, MAX_DEBT);
-            let over = spent - now.since(then).as_secs_f64();
-            self.excess = (self.excess + over).clamp(0.0, MAX_DEBT);
-            self.shortfall = (self.shortfall - over).clamp(0.0, MAX_DEBT);
+            self.excess =
+                (self.excess + spent - now.since(then).as_secs_f64()).clamp(0.0, MAX_DEBT);
             let is_busy = used.saturating_sub(before) >= now.since(then).mul_f64(HOG_CORES);
             self.hogged = if self.yielding && is_busy {
                 self.hogged + now.since(then)
@@ -115,12 +108,6 @@ impl Overrun {
         self.reserved == Millicores(0)
             || (class == Class::Reserved && !is_waited_for && company.serves_a_promise && hogs)
     }
-
-    /// Whether to mark it idle if it is not ready yet. A start-up keeps a CPU busy for seconds, and no
-    /// request waits for it. The mark is lifted whenever the task falls behind its reservation.
-    pub fn starts_last(&self, company: Company) -> bool {
-        company.takes_requests && self.shortfall < START_SHORTFALL
-    }
 }
 
 /// The CPU weight of each job among a host's running best-effort `tasks`.
@@ -145,8 +132,7 @@ pub fn job_weights<'a>(
 mod tests {
     use super::*;
 
-    const ALONE: Company =
-        Company { reserved: Millicores(0), serves_a_promise: false, takes_requests: false };
+    const ALONE: Company = Company { reserved: Millicores(0), serves_a_promise: false };
     const BESIDE_A_PROMISE: Company = Company { serves_a_promise: true, ..ALONE };
 
     /// The weights of a task that reserves 1.6 cores, and uses these cores in successive seconds.
@@ -243,19 +229,6 @@ mod tests {
             overrun.weigh(Mono(0) + time, time, Class::Guaranteed, Millicores(reserved), ALONE).0
         });
         assert_eq!(Vec::from_iter(weights), [250, 31, 31, 1130]);
-    }
-
-    #[test]
-    fn a_start_up_makes_way_for_requests_only_while_it_gets_its_reservation() {
-        let serving = Company { takes_requests: true, ..BESIDE_A_PROMISE };
-        let (mut overrun, mut now, mut used) = (Overrun::default(), Mono(0), Duration::ZERO);
-        let marks = [0.0, 1.0, 0.5, 0.1, 0.1, 1.0, 1.0].map(|cores| {
-            (now, used) = (now + Duration::from_secs(1), used + Duration::from_secs_f64(cores));
-            overrun.weigh(now, used, Class::Guaranteed, Millicores(500), serving);
-            assert!(!overrun.starts_last(BESIDE_A_PROMISE));
-            overrun.starts_last(serving)
-        });
-        assert_eq!(marks, [true, true, true, false, false, false, true]);
     }
 
     #[test]

@@ -4,7 +4,6 @@ use std::{
     collections::BTreeMap,
     fs::{self, DirBuilder},
     io::ErrorKind,
-    ops::RangeBounds,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::Duration,
@@ -241,28 +240,20 @@ impl Residents {
 
     /// Makes each committed task's CPU weight follow its reservation and its use.
     pub fn weigh(&mut self, now: Mono) {
-        self.weigh_among(now, ..);
-    }
-
-    fn weigh_among(&mut self, now: Mono, tasks: impl RangeBounds<TaskId>) {
         let mut company = Company::default();
         for resident in self.residents.values().filter(|it| it.watched && it.group.key().committed)
         {
             let task = &resident.record.memo.assignment;
             company.reserved.0 += task.cpu.0;
-            let serves = task.template.promise.is_some() || task.reliance.is_some();
-            company.serves_a_promise |= serves;
-            company.takes_requests |= serves && resident.record.memo.ready;
+            company.serves_a_promise |= task.template.promise.is_some() || task.reliance.is_some();
         }
-        let running = self.residents.range_mut(tasks).map(|it| it.1).filter(|it| it.watched);
+        let running = self.residents.values_mut().filter(|resident| resident.watched);
         for Tenant { record, group, overrun, weight, weight_failing, .. } in running {
             let Some(Ok(used)) = group.key().committed.then(|| group.cpu_time()) else { continue };
             let assignment = &record.memo.assignment;
             let class = assignment.template.class;
             let weighs = overrun.weigh(now, used, class, assignment.cpu, company);
-            let is_starting = !record.memo.ready && record.memo.verdict.is_none();
-            let is_last = overrun.comes_last(class, assignment.reliance.is_some(), company)
-                || is_starting && overrun.starts_last(company);
+            let is_last = overrun.comes_last(class, assignment.reliance.is_some(), company);
             let wanted = (weighs, is_last);
             if *weight == Some(wanted) {
                 continue;
@@ -331,13 +322,8 @@ impl Residents {
         Some(self.user(task).map_or_else(|| Owner::Group(resident.group.clone()), Owner::User))
     }
 
-    /// A process of the task runs. If it is committed, it gets the weight of a start-up at once.
     pub fn note_run(&mut self, task: TaskId) {
-        let Some(resident) = self.residents.get_mut(&task) else { return };
-        resident.has_run = true;
-        if resident.group.key().committed && resident.weight.is_none() {
-            self.weigh_among(clock::now(), task..=task);
-        }
+        self.residents.entry(task).and_modify(|it| it.has_run = true);
     }
 
     /// Readies the ports and files of the task's next process, and begins to open its volumes.
