@@ -77,3 +77,4 @@ That looks like the second at 0.995 above, but this build also calls three more 
 
 **The first and third quarters** failed on the slow machine too, and their output was cut off. Both then passed on four CPUs of which a real-time program took 35%, so they are not traced. A run now ends with the first lines of each failure.
 The short run failed on four CPUs, which were 85 to 100% busy: an idle-priority task on a host's one CPU did not start within 60 s. So these runs need over three CPUs, and a slow machine leaves them little room on eight.
+The second quarter failed its `throttling` check once, beside four other runs and with up to half of its CPUs' time stolen. The witness took no sample for 1.3 s, so the hog's speed was unknown.
