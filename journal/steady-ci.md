@@ -67,8 +67,8 @@ We suspected a regression, and there was none. Side by side on a fast machine, 0
 | More CPUs in proportion to a yardstick's wall time | Rejected by a third: one stray process doubled the allowance |
 | The same, on that reader's conditions | Kept |
 
-Each fault run now gets the computing power of eight reference CPUs. The yardstick is compiled, and its least CPU time counts. A machine must be 1.25 times slower to give any more CPUs, it gives 16 at most, and the run fails if the yardstick is clearly faster afterwards.
-On more and slower CPUs there is less contention than on eight. No slow machine has tried this, and stolen time can still fail the run.
+The run now gets the computing power of eight reference CPUs. The yardstick is compiled, and its least CPU time counts. A machine must be 1.25 times slower to give any more CPUs, it gives 16 at most, and the run fails if the yardstick is clearly faster afterwards.
+On more and slower CPUs there is less contention than on eight, and servers have more reader threads. For that last reason a fourth reader rejected the same rule for the other fault runs, which keep their eight CPUs. No slow machine has tried this, and stolen time can still fail the run.
 
 **A test of shared memory** failed once, while 30 GB of other tmpfs files were being freed. The agent reads the whole machine's shared memory, so that is the likely cause.
 

@@ -11,6 +11,8 @@ TRIALS = 5
 # A smaller difference in speed may be noise.
 TOLERANCE = 1.25
 SLOWEST = 2.0
+# Two measurements of one machine differ by up to this.
+NOISE = 1.1
 
 
 def slowness(cpus: int) -> float:
@@ -37,4 +39,4 @@ def equivalent(cpus: int) -> int:
 
 def was_too_many(given: int, cpus: int) -> bool:
     """Whether the machine is now clearly faster than it seemed when `given` CPUs were taken for `cpus` reference ones."""
-    return given > cpus and given > cpus * slowness(cpus) * TOLERANCE
+    return given > cpus and given > cpus * slowness(cpus) * NOISE
