@@ -15,6 +15,8 @@ Work is in CPU seconds, and includes the units of unfinished tasks. It varies by
 | `real-many`, seed 2, 45 s | Idle priority | 426 | 71% | | | | 0 |
 | | As it was | 329 | 56% | 18.2% | 4.2% | 0 | 0 |
 | | **No experiment for strain alone** | 344 | 60% | 9.0% | 0.9% | 0 | 0 |
+| The same on a later build and another VM | Idle priority | 480 | 70% | | | | 0 |
+| | Experiments only within their credit, once 70% of a window's misses are spent | 383 | 62% | 5.0% | 2.3% | 0 | 0 |
 | `harbor`, seed 1, 50 s | Idle priority | 488 | 59% | | | | 28 of 216 |
 | | As it was | 445 | 48% | 4.9% | 0.6% | 5.3% | 8 |
 | | The search sleeps through brief stalls | 409 | 44% | 1.0% | 2.5% | 3.5% | 4 |
@@ -33,4 +35,7 @@ A tail that had used two thirds of its slack, which the search calls strain, sta
 | For a routed service, the search sleeps until trouble lasts 0.5 s or recurs | It removed most experiments on `harbor`, and gained no work. A host does not know which of its tasks are routed, so it was not built further |
 | A task for each CPU, as the rival runs | No gain, and more floors on `harbor` |
 
-**The goals are missed:** `real-many` is at 0.81. What is left there follows alarms of about three late requests, which break no window. On `harbor` the floor and Tailbound's own CPU, 3.6% of the hosts', already cost over a tenth of the batch work.
+**The goals are missed:** `real-many` is at 0.81. The experiments that are left follow alarms that break no window.
+Stricter reasons halved them again and gave 0.80, so they are not the whole gap. Batch work then had 0.88 of the rival's CPU time, and did 0.90 as much in each CPU second.
+The mix differed: Tailbound ran 80 CPU seconds of `fill`, which streams through memory, and the rival 2. I infer that this slowed the other tasks, so runs this short cannot judge a goal of 0.97.
+On `harbor` the floor and Tailbound's own CPU, 3.6% of the hosts', already cost over a tenth of the batch work.
