@@ -167,7 +167,7 @@ impl Planner {
                      `tailbound promote {job}` or `tailbound rollback {job}`"
                 )));
             }
-            Request::Restart { job } if is_to_be_undone(survey, named(job)?) => {
+            Request::Restart { job } if has_a_failed_file(survey, named(job)?) => {
                 return Err(Refusal::Invalid(format!(
                     "the latest version of {job} has failed, and is being rolled back; restart it after that"
                 )));
@@ -459,6 +459,12 @@ impl Planner {
         }
         Ok(transaction.finish(None).changes)
     }
+}
+
+/// Whether a restart would deploy again what is about to be rolled back. After a failed restart, both
+/// would deploy the same.
+fn has_a_failed_file(survey: &Survey, job: &Job) -> bool {
+    is_to_be_undone(survey, job) && job.stable().is_none_or(|good| good.spec != job.current.spec)
 }
 
 /// Leaves out the sizes that the team's quota does not allow. The ledger checks the outcome again.

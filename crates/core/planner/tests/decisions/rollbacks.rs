@@ -591,3 +591,17 @@ fn a_batch_job_that_has_only_a_record_keeps_its_versions() {
     assert_eq!((&*job.spec().template.command[0], job.succeeded), ("ok", 1));
     assert!(job.notes.iter().map(|it| it.version).eq(2..=4));
 }
+
+#[test]
+fn a_restart_that_has_failed_can_be_repeated_at_once() {
+    let mut world = serving(2, "replicas = 2");
+    let restart = || Request::Restart { job: "web".parse().unwrap() };
+    let program = world.programs.insert("v1", Program { starts: false, ..IDLE });
+    world.request(restart());
+    world.run_until(20, |world| world.job("web").rollout == Rollout::Failed);
+    world.programs.insert("v1", program.unwrap_or(IDLE));
+    let repeated = world.request(restart());
+    assert!(matches!(repeated, Outcome::Accepted(_)), "{repeated:?}");
+    world.run(60);
+    assert_eq!((world.job("web").rollout, world.ready("web").len()), (Rollout::Complete, 2));
+}
