@@ -81,3 +81,8 @@ The method has not been compared with a run of separate pools.
 ## In the browser
 
 A field named `remove` hid its form's method of that name, so the page could not redraw after such a question. Only the test in Chromium showed it.
+
+## In a release build
+
+On 32 quiet CPUs, with 4,000 running hollow hosts, a forecast of the cell as it is took 1.3 to 2.4 s in the five timings that were read. The timings of other questions were cut from the output.
+At 50 admissions a second, their p50 and p99 were 5.4 and 13.6 ms alone, and 5.6 and 16.5 ms beside forecasts.

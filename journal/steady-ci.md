@@ -78,3 +78,9 @@ That looks like the second at 0.995 above, but this build also calls three more 
 **The first and third quarters** failed on the slow machine too, and their output was cut off. Both then passed on four CPUs of which a real-time program took 35%, so they are not traced. A run now ends with the first lines of each failure.
 The short run failed on four CPUs, which were 85 to 100% busy: an idle-priority task on a host's one CPU did not start within 60 s. So these runs need over three CPUs, and a slow machine leaves them little room on eight.
 The second quarter failed its `throttling` check once, beside four other runs and with up to half of its CPUs' time stolen. The witness took no sample for 1.3 s, so the hog's speed was unknown.
+
+**A restart into a full disk.** In the third quarter, the client's periodic restart of the store came in the same instant as the full disk, so that version failed. Its next restart was refused with 400, since a rollback was due, and the client repeated that for good.
+The refusal is there so that a failed program is not deployed again. After a failed restart, the rollback and another restart deploy the same file, so that restart is now accepted. The version still fails for its host's disk.
+
+**Two stalls in the same full run.** The last quarter had one second at a coverage of 0.958: nine requests were unknown, others took up to 232 ms, and the witness's samples were late too.
+A test of the floor failed under QEMU while over half of the machine's time was stolen, and its agent's log shows that it stood still. Both checks are unchanged.

@@ -55,6 +55,18 @@ This is not traced. For all 90 s the hosts' CPU swung between 0.7 and 1.5 cores 
 2. The leader decodes, counts, seals and commits one after another, which leaves it little more than the hosts' own rate.
 3. A backlog that trickles in merges poorly, since a bundle from a few hosts has most of the services in it. It overloads the leader again, and more seconds are put off.
 
+## At 20,000 hosts, and with a fix
+
+One run each, on 32 quiet CPUs in release builds. The fix is c418c352, which is not merged, since no test has run on it. Its leader decodes on four threads, counts while a seal commits, and has hosts put sketches off only when its inbox is three quarters full.
+
+| Seconds until windows are exact | Failover | A follower's outage | Its empty folder |
+|---|--:|--:|--:|
+| 20,000 hosts, 8,000 batch starts a second | 4.3 | 3.7 | 5.6 |
+| The same, with the fix | Within 60 | 7.0 | 9.1 |
+| 50,000 hosts, 20,000 batch starts a second, with the fix | **Within 90** | 11.7 | 15.8 |
+
+The two failovers' exact times were cut from the output. The last run was stopped by our own limit of 230 s after its third event, before its final checks.
+
 ## The question for separate machines
 
 Once the test above passes: does a cell of 50,000 hosts keep every window exact, and its servers' memory and disk flat, through an hour of deploys and five faults?

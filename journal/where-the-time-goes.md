@@ -140,3 +140,24 @@ The servers used 0.3 cores on average and 0.6 at most. An agent used 0.05, and a
 - **Keeping the clients' CPUs awake,** which steadies the one-machine cell, nearly tripled the tails and made every second lag. The likely cause is [the hypervisor's quota](stalls.md). So the hosts and clients got spare CPUs instead.
 - **A mean over blocks is no calibration.** Two of 25 blocks had a p99 of a second. For the first run I kept the ten blocks whose clients lagged in at most a tenth of their seconds. The others took the median block, as the benchmark now does.
 - **One replica of `shop` exited four times at its start,** on one host. Its log was not kept. These machines draw outgoing ports from the tasks' range, which every agent warned of, but that was not shown to be the cause.
+
+## On one machine, with a scenario that was not tuned on
+
+`orchard` for 60 s with seed 1, in release builds, one run each and in this order. The newer build is 856de38c. Shares are of the eight hosts' time, in %.
+
+| | **856de38c** | `labels` | 39a60e16 | `pools=6` | `alone` |
+|---|--:|--:|--:|--:|--:|
+| Bad windows, of 189 | **38** | 107 | 2 | 2 | 0 |
+| Finished CPU seconds | 210 | 339 | 216 | 206 | |
+| With unfinished tasks' work | 361 | 473 | 438 | 249 | |
+| Services | 36.1 | 35.8 | 34.2 | 31.2 | 27.6 |
+| Batch work | 41.1 | 55.1 | 48.3 | 24.1 | 0 |
+| Idle under a throttle | **10.0** | 0 | 4.3 | 0 | 0 |
+| Idle with no task | 4.2 | 3.4 | 5.8 | 37.3 | 65.6 |
+| Stolen | 1.5 | 0.8 | 0.2 | 0.1 | 0 |
+| The proxy's CPU seconds | 66 | 46 | 58 | 44 | 38 |
+
+The hosts had 1,440 CPU seconds, of which the services leave 1,040 when alone. So the newer build took 2.9 times the limit for its work, and 39a60e16 2.4 times.
+
+**This may be a regression, and is not traced.** The stolen time fell from run to run, in step with the bad windows, so the order may explain much of it. All of the newer build's bad seconds lay in the first 33, and most hit several services at once.
+Alternating runs of the two builds would tell. The rations that 39a60e16 has were deleted on the evidence of `harbor` alone.
