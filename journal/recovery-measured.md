@@ -1,6 +1,46 @@
 # Measuring recovery
 
-[The manual](../docs/recovery.md) has every run of a6225ef4. This page has the earlier runs, and how far the events are tested.
+[The manual](../docs/capacity.md#timing-a-recovery) has the method. This page has the runs, all of builds before 0.5.0, and how far the events are tested.
+
+## The latest runs
+
+The command was `tailbound-lab bench recovery --beside OLD_TAILBOUND --rounds 3 --parallel 11 --limit 90 --warm-up 20`.
+Both are release builds: the old one is 273a428, and the new one a6225ef4. Each round ran the old and then the new.
+The three rounds ran side by side, on ten CPUs each of an otherwise idle 32-core AMD EPYC virtual machine.
+
+| Event | Build | Seconds until it holds | Seconds until its replicas are right | Failed requests | Late requests |
+|---|---|--:|--:|--:|--:|
+| surge | old | >90, >90, >90 | >90, >90, >90 | 2617, 2600, 2560 | 31683, 31679, 31478 |
+| surge | new | 4, 4, 6 | 3, 3, 4 | 0, 0, 0 | 1956, 1919, 2673 |
+| neighbours | old | >90, >90, >90 | >90, >90, >90 | 21112, 21112, 21111 | 109375, 109378, 109373 |
+| neighbours | new | 5, 4, 5 | 4, 3, 3 | 0, 0, 0 | 4432, 3332, 3914 |
+| lost-zone | old | 17, 17, 17 | 27, 27, 27 | 1143, 858, 881 | 0, 0, 0 |
+| lost-zone | new | 17, 17, 17 | 17, 17, 17 | 595, 639, 580 | 0, 5, 0 |
+| dead-host | old | 20, 20, 20 | 17, 17, 17 | 188, 145, 120 | 3014, 3013, 3186 |
+| dead-host | new | 6, 7, 8 | 5, 6, 7 | 114, 136, 167 | 289, 428, 512 |
+| scarce-room | old | >90, >90, >90 | >90, >90, >90 | 2735, 2735, 2735 | 0, 0, 0 |
+| scarce-room | new | 17, 17, 17 | 17, 17, 16 | 513, 513, 492 | 0, 0, 0 |
+| flapping-host | old | >90, >90, >90 | >90, >90, >90 | 2093, 2071, 2067 | 260, 253, 224 |
+| flapping-host | new | 27, 26, 27 | 26, 25, 26 | 656, 604, 652 | 61, 60, 63 |
+| lossy-host | old | >90, >90, >90 | >90, >90, >90 | 2, 2, 3 | 1040, 999, 1039 |
+| lossy-host | new | 16, 15, 16 | 15, 15, 16 | 0, 0, 0 | 162, 162, 157 |
+| slow-host | old | >90, >90, >90 | >90, >90, >90 | 0, 0, 0 | 3262, 3274, 3257 |
+| slow-host | new | 14, 15, 14 | 14, 14, 13 | 0, 0, 0 | 772, 784, 731 |
+| returning-zone | old | 0, 0, 0 | 45, 45, 45 | 0, 0, 0 | 0, 0, 0 |
+| returning-zone | new | 0, 0, 0 | 1, 1, 2 | 0, 0, 0 | 0, 0, 0 |
+| traffic-falls | old | 3, 3 | >90, >90 | 1, 1 | 479, 527 |
+| traffic-falls | new | 0, 0, 0 | 71, 72, 72 | 0, 0, 0 | 0, 0, 0 |
+| dependency-recovers | old | 0, 0, 0 | >90, >90, >90 | 0, 0, 0 | 53, 51, 50 |
+| dependency-recovers | new | 0, 1, 1 | 71, 71, 71 | 0, 0, 0 | 79, 28, 9 |
+| unreachable-host | new | 0, 0, 0 | 13, 13, 13 | 0, 0, 0 | 0, 0, 0 |
+
+The aims are 10 s for a surge, 25 s for a lost zone and 30 s for a sick host, and every run met them.
+`dead-host` missed its aim of an extra replica within 5 s in two runs of three.
+In `lost-zone` and `scarce-room` a service loses its only replica. With no router to report failed calls, it is down until its host is given up.
+Added replicas are meant to stay for a calm minute, which is most of the time in `traffic-falls` and `dependency-recovers`.
+
+One old run of `traffic-falls` is missing, since 92 requests were bad before its event.
+`--events unreachable-host` needs routers, so it has no old figure, and the routed requests that it breaks are not counted.
 
 ## Earlier runs
 

@@ -2,4 +2,4 @@
 
 **Found by** a model tester, with [OPR-1](OPR-1.md).
 
-**State.** Open, and not attempted. Release 0.3 and earlier start on that folder with no check. [The steps for going back](../../docs/upgrading.md#back-to-release-03-or-earlier) have the operator copy the data first. It has no test.
+**State.** Open, and not attempted. Release 0.3 and earlier start on that folder with no check. [The steps for going back](../../docs/install.md#back-to-release-03-or-earlier) have the operator copy the data first. It has no test.
