@@ -19,8 +19,8 @@ Only the last was built. The others were dropped on the reasons given, with no m
 | Each server judges whose fault a silence is, from what else it hears | Chosen |
 
 A silence is the host's own if its relay was heard well after it, or one of that relay's hosts has since turned up through
-another, and at most a quarter of the fleet fell silent within a second or so of it (`feed/src/hub/hearing.rs`). The second
-sign is for a host that dies together with its relay, and the quarter for a lower relay, which servers do not see. An own
+another, and under half of the fleet fell silent within a second or so of it (`feed/src/hub/hearing.rs`). The second
+sign is for a host that dies together with its relay, and the half for a lower relay, which servers do not see. An own
 silence is weighed against the optimistic end of the capacity range, and a doubtful one against the safe end
 (`planner/src/withdrawal.rs`).
 
