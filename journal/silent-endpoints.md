@@ -22,7 +22,7 @@ A silence is the host's own if its relay was heard well after it, or one of that
 another, and under half of the fleet fell silent within a second or so of it (`feed/src/hub/hearing.rs`). The second
 sign is for a host that dies together with its relay, and the half for a lower relay, which servers do not see. An own
 silence is weighed against the optimistic end of the capacity range, and a doubtful one against the safe end
-(`planner/src/withdrawal.rs`).
+(now in `planner/src/endpoints.rs`).
 
 The 2.2 s follow from the feed: a host speaks at least every 1.2 s, and gives up on a relay after 0.75 s. So a withdrawal comes
 1 to 2.3 s after a death, and a proxy that polls each second may add a second to that.
