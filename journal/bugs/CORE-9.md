@@ -14,5 +14,13 @@ the log like any other refusal.
 
 **Cost.** A list in disk format 3.
 
-A repeated `join-token` still makes another token. It records nothing, so the manual now says that, and the client no longer sends it as a write.
-That is **open**: to repeat the first token, the ledger would have to keep its expiry. `core-9-repeat-issues-another-join-token.py` in `tests/known-bugs/moves` is expected to fail.
+## Join tokens
+
+A repeated request for a join token made another, since the route recorded nothing.
+
+**Fix.** From cluster version 3, a request with a key goes through the log. Its receipt keeps the token's date and expiry, from which any server signs the same text. The ledger does not hold the text.
+
+**Test.** `a_repeat_on_any_server_gets_the_first_join_token`, in the same file.
+
+**Limit.** The key is ignored while the cluster takes no writes, since a join token may be what mends that, and until the cluster's version has been raised.
+`tailbound join-token` sends a key only with `--key`.

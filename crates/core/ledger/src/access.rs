@@ -151,6 +151,8 @@ pub enum AccessChange {
         /// When it was last revoked on an order, which does void them.
         ordered: Version,
     },
+    /// Dates a join token that expires then, so that a repeat of its request gets the same one.
+    MakeJoinToken(UnixMillis),
 }
 
 impl AccessChange {
@@ -159,6 +161,7 @@ impl AccessChange {
         match self {
             Self::SetAuthority(_) => "the certificate authority was set".into(),
             Self::AddToken(_, token) => format!("the token {} was made", token.name),
+            Self::MakeJoinToken(_) => "a join token was made".into(),
             Self::RevokeToken(name) => format!("the token {name} was revoked"),
             Self::Enrol { node, .. } => format!("{node} enrolled"),
             Self::Rekey { node, .. } => format!("{node} enrolled anew, which voids its old key"),
@@ -339,7 +342,7 @@ impl Access {
                 }
             }
             AccessChange::KeepTokenRevoked(hash, _) => drop(self.tokens.remove(hash)),
-            AccessChange::Recover(_) => {}
+            AccessChange::Recover(_) | AccessChange::MakeJoinToken(_) => {}
             AccessChange::SetSecret(name, value) => {
                 check_room(&self.secrets, name, MAX_SECRETS, "secrets")?;
                 let others =

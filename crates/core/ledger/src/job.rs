@@ -145,6 +145,9 @@ pub struct Release {
     /// See [`Release::watch`].
     #[serde(default)]
     pub watch: Option<Arc<crate::Watch>>,
+    /// Whether a rollback has left it, and nothing has rolled out since. A rollback must name it.
+    #[serde(default)]
+    pub is_left: bool,
 }
 
 impl Release {

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, JobId, JobKey, Resources, TaskId};
+use tailbound_model::{HostName, JobId, JobKey, Resources, TaskId, UnixMillis, Version};
 
 /// The result of applying one command.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +37,9 @@ pub struct Receipt {
     /// If the version has to wait for other jobs, its [`crate::Deferred::index`].
     #[serde(default)]
     pub deferred: Option<u64>,
+    /// When the join token that it made was issued, and when that expires.
+    #[serde(default)]
+    pub join_token: Option<(Version, UnixMillis)>,
 }
 
 /// Where one replica is.

@@ -339,7 +339,38 @@ impl Ledger {
     pub(crate) fn runs_to_follow(&self, spec: &JobSpec, terms: &RunTerms) -> Box<[(JobKey, u32)]> {
         let latest = |job: &JobKey| self.with_job(job, Job::run_to_follow).unwrap_or(1);
         let run = |job: &JobKey| terms.after.get(job).copied().unwrap_or_else(|| latest(job));
-        spec.predecessors().map(|job| (job.clone(), run(&job))).collect()
+        let mut runs = Vec::from_iter(spec.predecessors().map(|job| (job.clone(), run(&job))));
+        if self.cluster_version() < 3
+            || matches!(spec.shape, Shape::Batch { schedule: Some(_), .. })
+        {
+            return runs.into();
+        }
+        // A stage that does not run again cannot wait for a later run of those before it, so this one does.
+        let mut seen = BTreeSet::from_iter(spec.predecessors().chain([spec.name.clone()]));
+        let mut stages = runs.clone();
+        stages.retain(|(job, _)| !terms.after.contains_key(job));
+        while let Some(stage) = stages.pop() {
+            for job in self.stages_before(&stage) {
+                let run = self.with_job(&job, |it| (!it.stopped).then(|| it.run_to_follow()));
+                if let Some(run) = run.flatten().filter(|_| seen.insert(job.clone())) {
+                    stages.push((job.clone(), run));
+                    runs.push((job, run));
+                }
+            }
+        }
+        runs.into()
+    }
+
+    /// The jobs in the `after` of a job with no schedule, once `run` has ceased to wait for them.
+    fn stages_before(&self, run: &(JobKey, u32)) -> Vec<JobKey> {
+        let named =
+            |job: &Job| job.schedule().is_none().then(|| job.spec().predecessors().collect());
+        match self.state_of_run(run) {
+            Some(RunState::Running | RunState::Succeeded) => {
+                self.with_job(&run.0, named).flatten().unwrap_or_default()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Whether the present batch version has only failed, or is being retried with no success so far.

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 use bytes::Bytes;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, JobKey, TaskId, TaskState, UnixMillis};
+use tailbound_model::{JobId, JobKey, SecretKey, TaskId, TaskState, Template, UnixMillis};
 use tailbound_wire::UserNumber;
 
 use crate::{Conflict, Finished, HostId, Job, Ledger, Steady};
@@ -123,6 +123,24 @@ impl Records {
         self.by_name.insert(name.clone(), (self.written, Bytes::copy_from_slice(&encoded)));
     }
 
+    /// The team's records, without those in which `text` is nowhere.
+    fn with(&self, team: &str, text: &str) -> impl Iterator<Item = Record> {
+        let finder = memchr::memmem::Finder::new(text);
+        let found = self.by_name.iter().filter(move |(name, (_, encoded))| {
+            name.team() == team && finder.find(encoded).is_some()
+        });
+        found.filter_map(|(name, _)| self.read(name.as_str()))
+    }
+
+    /// Changes a record, which expires when it would have.
+    fn rewrite(&mut self, record: &Record) {
+        if let Some((_, encoded)) = self.by_name.get_mut(record.job.name()) {
+            self.bytes -= encoded.len();
+            *encoded = Bytes::copy_from_slice(&tailbound_codec::encode(record));
+            self.bytes += encoded.len();
+        }
+    }
+
     pub(crate) fn remove(&mut self, name: &JobKey) {
         // Checked first, because even an idle write copies a path of the shared tree.
         if self.by_name.contains_key(name)
@@ -187,13 +205,29 @@ impl Ledger {
 
     /// The team's jobs that have only a record, without those in which `text` is nowhere.
     pub(crate) fn recorded_with(&self, team: &str, text: &str) -> impl Iterator<Item = Job> {
-        let finder = memchr::memmem::Finder::new(text);
-        let found = self.records.by_name.iter().filter(move |(name, (_, encoded))| {
-            name.team() == team
-                && finder.find(encoded).is_some()
-                && !self.job_ids.contains_key(*name)
-        });
-        found.filter_map(|(name, _)| self.recorded(name))
+        let jobs = self.records.with(team, text).map(|record| record.job);
+        jobs.filter(|job| !self.job_ids.contains_key(job.name()))
+    }
+
+    /// Has the team's ended jobs, and their records, forget each good version that `uses` a deleted secret.
+    pub(crate) fn forget_versions_of_ended_jobs(
+        &mut self,
+        secret: &SecretKey,
+        uses: impl Fn(&Template) -> bool,
+    ) {
+        let used = |job: &Job| job.good.iter().any(|it| uses(&it.spec.template));
+        let ended = self
+            .jobs
+            .values()
+            .filter(|job| job.ended.is_some() && job.name().team() == secret.team() && used(job));
+        for id in Vec::from_iter(ended.map(|job| job.id)) {
+            self.forget_versions_through(id, &uses);
+        }
+        let records = self.records.with(secret.team(), secret.name());
+        for mut record in Vec::from_iter(records.filter(|it| used(&it.job))) {
+            record.job.forget_versions_through(&uses);
+            self.records.rewrite(&record);
+        }
     }
 
     /// Writes the record of a job that has ended, or has been stopped since.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobSpec, Shape, UnixMillis};
+use tailbound_model::{JobSpec, Shape, Template, UnixMillis};
 
 use crate::{Cause, FailedVersion, Job, Proof, Release, Rollout};
 
@@ -49,7 +49,12 @@ impl Job {
     /// The last good version before the present one, which is put back if that fails. It may be of
     /// the same program.
     pub fn stable(&self) -> Option<&Release> {
-        self.good.last()
+        self.ways_back().next_back()
+    }
+
+    /// The good versions to which it may return without a client naming one, oldest first.
+    pub fn ways_back(&self) -> impl DoubleEndedIterator<Item = &Release> {
+        self.good.iter().filter(|it| !it.is_left)
     }
 
     /// Whether `task` runs that version.
@@ -79,7 +84,7 @@ impl Job {
 
     /// The last good version with another template, which is put back if the present one fails its watch.
     pub fn previous_template(&self) -> Option<&Release> {
-        self.good.iter().rfind(|it| it.spec.template != self.spec().template)
+        self.ways_back().rfind(|it| it.spec.template != self.spec().template)
     }
 
     /// Why the present version was made. Early releases kept no note of that.
@@ -89,7 +94,7 @@ impl Job {
 
     /// The good versions of other programs than the present one, latest first.
     fn earlier_programs(&self) -> impl Iterator<Item = &Release> {
-        self.good.iter().rev().filter(|it| !it.is_same_program(self.spec()))
+        self.ways_back().rev().filter(|it| !it.is_same_program(self.spec()))
     }
 
     /// Why one of its versions failed, if it is known to have.
@@ -155,6 +160,7 @@ impl Job {
     /// Batch versions that ran badly are counted apart, so that they push out no sound one.
     pub(crate) fn keep_as_good(&mut self, release: Release, cluster_version: u32) {
         self.drop_program(&release.spec);
+        self.drop_left_versions();
         self.good.push(release);
         let versions = self.good.iter().rev().map(|it| it.version);
         let (bad, sound): (Vec<_>, Vec<_>) =
@@ -164,14 +170,44 @@ impl Job {
         self.good.retain(|it| !dropped.contains(&it.version));
     }
 
-    /// Notes the present version as a rollback from `left`. No later one is to return to that
-    /// program, or to any that this one passed over.
-    pub(crate) fn note_rollback(&mut self, left: &JobSpec) {
+    /// Notes the present version as a rollback of the job as it was `before`. No later one is to return to
+    /// that program, or to any that this one passed over. This one may fail while they still serve, so
+    /// a client can name them until a version has rolled out.
+    pub(crate) fn note_rollback(&mut self, before: &Job, cluster_version: u32) {
         let target = self.good.iter().position(|it| it.is_same_program(self.spec()));
         let target = target.and_then(|position| self.good.drain(position..).next());
-        self.drop_program(left);
+        self.drop_program(before.spec());
         let revision = self.current.revision;
-        self.good.extend(target.map(|it| Release { revision, ..it }));
+        self.good.extend(target.map(|it| Release { revision, is_left: false, ..it }));
+        if cluster_version < 3 || self.spec().shape.is_batch() {
+            return;
+        }
+        let rolled_out = Some(&before.current).filter(|_| before.rollout == Rollout::Complete);
+        let earlier = before
+            .good
+            .iter()
+            .filter(|it| rolled_out.is_none_or(|latest| !it.is_same_program(&latest.spec)));
+        let left = earlier.chain(rolled_out).filter(|it| {
+            !it.is_same_program(self.spec()) && self.good_version_of(&it.spec).is_none()
+        });
+        let left = Vec::from_iter(left.map(|it| Release { is_left: true, ..it.clone() }));
+        self.good.extend(left);
+    }
+
+    /// A version has rolled out in the place of those that rollbacks left.
+    pub(crate) fn drop_left_versions(&mut self) {
+        self.good.retain(|it| !it.is_left);
+    }
+
+    /// Forgets the last good version that can no longer run, and those before it, so that no
+    /// rollback passes over one unnoticed.
+    pub(crate) fn forget_versions_through(&mut self, cannot_run: impl Fn(&Template) -> bool) {
+        self.good.retain(|it| !(it.is_left && cannot_run(&it.spec.template)));
+        if let Some(last) = self.good.iter().rposition(|it| cannot_run(&it.spec.template)) {
+            self.good.drain(..=last);
+        }
+        let present = self.current.revision;
+        self.templates.retain(|revision, it| *revision == present || !cannot_run(it));
     }
 
     /// No rollback is to return to a version since the present template came.

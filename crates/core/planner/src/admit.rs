@@ -161,15 +161,13 @@ impl Planner {
             Request::Scale { job, replicas } => {
                 return self.scale(survey, named(job)?, *replicas);
             }
+            Request::Restart { job } if has_a_failed_file(survey, named(job)?) => {
+                return self.roll_back_and_restart(survey, named(job)?);
+            }
             Request::Restart { job } if named(job)?.canary.is_some() => {
                 return Err(Refusal::Invalid(format!(
                     "{job} has a canary, so its old replicas would not restart; first run \
                      `tailbound promote {job}` or `tailbound rollback {job}`"
-                )));
-            }
-            Request::Restart { job } if has_a_failed_file(survey, named(job)?) => {
-                return Err(Refusal::Invalid(format!(
-                    "the latest version of {job} has failed, and is being rolled back; restart it after that"
                 )));
             }
             Request::Restart { job } => {
@@ -305,6 +303,28 @@ impl Planner {
             true => Ok(vec![Change::Job(JobChange::Confirm(job.id))]),
             false => self.return_to(survey, job, target, count_kept(job, target)),
         }
+    }
+
+    /// Begins the rollback that a failed version is owed, so that a restart does the same just before it as
+    /// just after.
+    fn roll_back_and_restart(
+        &mut self,
+        survey: &Survey,
+        job: &Job,
+    ) -> Result<Vec<Change>, Refusal> {
+        let good = job.stable().expect("a version that is to be undone has a way back");
+        let mut transaction = Transaction::new(survey.ledger);
+        for change in self.return_to(survey, job, good, count_kept(job, good))? {
+            transaction.refusal_of(&change).map_or(Ok(()), Err)?;
+            transaction.push(change).map_err(|conflict| {
+                Refusal::Invalid(format!("{} cannot be rolled back yet: {conflict}", job.name()))
+            })?;
+        }
+        let back =
+            transaction.ledger().job(job.id).map_or(&good.spec, |it| &it.current.spec).clone();
+        let restart = self.new_version(&survey.of(transaction.ledger()), back, Cause::Restart)?;
+        transaction.push_last(restart);
+        Ok(transaction.finish(None).changes)
     }
 
     /// Puts the program of `target` back on `count` replicas, or on its own number if those do not fit.

@@ -328,9 +328,12 @@ impl Client {
         self.post(&["cluster", "resume-tokens"]).await
     }
 
-    /// Issues a token with which a node joins. The cluster records nothing, so it is not a write.
+    /// Issues a token with which a node joins. It is a write only if this client was given a key.
     pub async fn create_join_token(&self, token: &NewJoinToken) -> Result<IssuedToken, Error> {
-        self.read(Method::POST, &["join-tokens"], |request| request.json(token)).await
+        match self.has_key() {
+            true => self.write(Method::POST, &["join-tokens"], |request| request.json(token)).await,
+            false => self.read(Method::POST, &["join-tokens"], |request| request.json(token)).await,
+        }
     }
 
     /// Revokes a node's certificates, and the join tokens made so far for its name.

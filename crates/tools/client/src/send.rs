@@ -135,6 +135,10 @@ impl Client {
         Err(Error::Unavailable(cause.into()))
     }
 
+    pub(crate) fn has_key(&self) -> bool {
+        self.key.is_some()
+    }
+
     pub(crate) async fn read<T: DeserializeOwned>(
         &self,
         method: Method,

@@ -92,6 +92,9 @@ impl Ledger {
         self.note_secret_for_routes(name);
         if let AccessChange::RemoveSecret(_) = change {
             earlier_users.iter().for_each(|job| self.forget_versions_through(job.id, uses));
+            if self.cluster_version() >= 3 {
+                self.forget_versions_of_ended_jobs(name, uses);
+            }
         }
         users.iter().flat_map(|job| job.live.values()).for_each(|host| self.reassign(*host));
         Ok(())

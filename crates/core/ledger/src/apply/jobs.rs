@@ -69,6 +69,7 @@ fn release_of(before: Option<&Job>, declaration: &Declaration) -> Release {
         ceiling: target.or(current).and_then(|it| it.ceiling),
         ran_badly: false,
         watch: None,
+        is_left: false,
         scaled: *cause == Cause::Scale
             || *cause != Cause::Submit && current.is_some_and(|it| it.scaled),
     }
@@ -202,6 +203,7 @@ impl Ledger {
         }
         self.note_replica_count(id, lowered_from);
         self.recount_spec_bytes(id, bytes_before);
+        self.forget_versions_without_secrets(id);
         let mut reason = format!("version {}{}{stage}", parent + 1, origin(*cause, restores));
         match unrouted {
             Some(cause) => reason += &format!("; its routes stay as they were ({cause})"),
@@ -233,19 +235,26 @@ impl Ledger {
         }
     }
 
-    /// Forgets the last good version that can no longer run, and those before it, so that no
-    /// rollback passes over one unnoticed.
-    pub(super) fn forget_versions_through(
+    /// A finished job's secrets can be deleted, so the version that another has just followed may lack one.
+    fn forget_versions_without_secrets(&mut self, id: JobId) {
+        let (job, secrets) = (self.jobs[&id].clone(), self.access.secrets.clone());
+        let lacks_one = |it: &Template| {
+            it.secret_names().any(|name| !secrets.contains_key(&job.name().secret(name)))
+        };
+        if self.cluster_version() >= 3 && job.good.iter().any(|it| lacks_one(&it.spec.template)) {
+            self.forget_versions_through(id, lacks_one);
+        }
+    }
+
+    /// See [`Job::forget_versions_through`].
+    pub(crate) fn forget_versions_through(
         &mut self,
         id: JobId,
         cannot_run: impl Fn(&Template) -> bool,
     ) {
         let job = self.job_mut(id);
         let bytes_before = job.spec_bytes();
-        if let Some(last) = job.good.iter().rposition(|it| cannot_run(&it.spec.template)) {
-            job.good.drain(..=last);
-        }
-        job.templates.retain(|_, template| !cannot_run(template));
+        job.forget_versions_through(cannot_run);
         self.recount_spec_bytes(id, bytes_before);
         self.recount_claim(id);
     }
@@ -389,7 +398,7 @@ impl Ledger {
                 job.keep_as_good(Release { ran_badly, ..before }, cluster_version);
             }
         } else if cause == Cause::Rollback {
-            job.note_rollback(&before.spec);
+            job.note_rollback(&earlier, cluster_version);
         }
         job.stage_canary(&earlier, cause);
         // A committed job's places need room, so the planner keeps those.
@@ -492,6 +501,7 @@ impl Ledger {
             (EventKind::RolloutFailed, format!("version {version}: {reason}"))
         } else {
             job.rollout = Rollout::Complete;
+            job.drop_left_versions();
             (EventKind::RolledOut, format!("version {version}"))
         };
         let outcome = (job.rollout, failure.map(|reason| bounded(reason).into()));

@@ -145,7 +145,12 @@ impl Ledger {
                 Ok(())
             }
             Change::Team(change) => Ok(self.change_team(change)?),
-            Change::Access(change) => Ok(self.apply_access(change)?),
+            Change::Access(change) => {
+                if let AccessChange::MakeJoinToken(expires) = change {
+                    receipt.join_token = Some((self.version, *expires));
+                }
+                Ok(self.apply_access(change)?)
+            }
         }
     }
 }

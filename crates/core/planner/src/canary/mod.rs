@@ -329,7 +329,7 @@ pub(crate) fn check_no_downgrade(
     if is_stuck && newer.iter().any(|it| !kept.contains(&it.index)) {
         return Err(Refusal::Invalid(format!(
             "canary: the rollback of {} has failed, so a canary would replace the replicas that still \
-             serve; first apply their file, or remove `canary` for this deploy",
+             serve; first return to their version, or remove `canary` for this deploy",
             job.name()
         )));
     }

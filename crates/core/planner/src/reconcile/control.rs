@@ -52,7 +52,7 @@ fn candidates(job: &Job) -> impl Iterator<Item = &Release> {
         && job.class().is_committed()
         && !job.spec().stops_first()
         && !job.current.watch().lacks_control;
-    job.good.iter().rev().filter(move |it| {
+    job.ways_back().rev().filter(move |it| {
         is_possible
             && it.spec.template != job.spec().template
             && it.spec.template.class == job.class()
@@ -195,7 +195,7 @@ impl Roster<'_> {
             Finding::Over("the control gets no requests that can be compared", without)
         } else if contest.is_shared()
             && its.bad_seconds >= CONTEST_SECONDS
-            && job.good.iter().any(is_unproved)
+            && job.ways_back().any(is_unproved)
             && earlier(job, control).next().is_some()
         {
             Finding::AsBad

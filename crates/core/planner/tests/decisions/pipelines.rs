@@ -452,3 +452,93 @@ fn reverting_a_change_that_failed_in_a_run_by_hand_resumes_unless_values_were_se
         assert_eq!(["a", "b"].map(|job| world.accept(&daily(job, "ok")).run), [resumed; 2]);
     }
 }
+
+/// `c` follows `a` only by way of two stages that no later file changes.
+fn chain_of_four(cluster_version: u32) -> World {
+    let mut world = World::at_version(cluster_version, 1, 8.0);
+    for job in [
+        "a ok; tasks = 1",
+        "b1 ok; tasks = 1; after = ['a']",
+        "b2 ok; tasks = 1; after = ['b1']",
+        "c ok; tasks = 1; after = ['b2']",
+    ] {
+        world.accept(job);
+    }
+    end(&mut world, "ok", true);
+    assert_eq!(states(&world, "c"), [Succeeded]);
+    world
+}
+
+const NEXT_C: &str = "c ok; tasks = 1; after = ['b2']; env.DAY = 2";
+
+#[test]
+fn a_stage_waits_for_a_changed_one_beyond_those_that_do_not_run_again() {
+    for (pause, succeeds) in [(1, true), (1, false), (3600, true), (3600, false)] {
+        let mut world = chain_of_four(3);
+        world.skip(pause);
+        world.accept("a slow; tasks = 1; retries = 0");
+        world.accept(NEXT_C);
+        world.run(5);
+        assert_eq!(
+            world.ledger.explain_wait(&world.job("c").runs()[1]).unwrap(),
+            "waits for run 2 of a"
+        );
+        end(&mut world, "slow", succeeds);
+        assert_eq!(states(&world, "c")[1], if succeeds { Succeeded } else { Skipped });
+        assert!(world.accept(NEXT_C).unchanged);
+
+        world.accept("a ok; tasks = 1");
+        assert_eq!(world.accept(NEXT_C).run, (!succeeds).then_some(3));
+        world.run(8);
+        assert_eq!(states(&world, "c").pop(), Some(Succeeded));
+    }
+}
+
+#[test]
+fn a_service_waits_for_a_migration_beyond_a_service_that_is_unchanged() {
+    let mut world = world();
+    for job in
+        ["migrate ok; tasks = 1", "api v1; after = ['migrate']", "worker v1; after = ['api']"]
+    {
+        world.accept(job);
+    }
+    world.run(30);
+    world.accept("migrate slow; tasks = 1");
+    world.accept("worker v2; after = ['api']");
+    world.run(10);
+    assert_eq!(world.job("worker").current.version, 1);
+    end(&mut world, "slow", true);
+    assert_eq!(world.job("worker").current.version, 2);
+}
+
+#[test]
+fn a_stage_does_not_wait_for_an_earlier_one_that_is_stopped_or_beyond_a_run_that_it_names() {
+    let mut stopped = chain_of_four(3);
+    stopped.accept("a slow; tasks = 1");
+    stopped.request(Request::Stop { job: "a".parse().unwrap() });
+    stopped.accept(NEXT_C);
+
+    let mut tied = chain_of_four(3);
+    tied.accept("a slow; tasks = 1");
+    run(&mut tied, NEXT_C, &[("b2", 1)]);
+
+    let mut forgotten = chain_of_four(3);
+    for _ in 0..2 {
+        forgotten.skip(4 * 24 * 3600);
+        forgotten.accept("b1 ok; tasks = 1; after = ['a']");
+        forgotten.accept("b2 ok; tasks = 1; after = ['b1']");
+        forgotten.accept("c ok; tasks = 1; after = ['b2']");
+    }
+    assert!(!forgotten.ledger.has_only_record("a") && forgotten.ledger.job_named("a").is_none());
+    forgotten.accept(NEXT_C);
+
+    // A log of cluster version 2 replays by that version's rule.
+    let mut mixed = chain_of_four(2);
+    mixed.accept("a slow; tasks = 1");
+    mixed.accept(NEXT_C);
+
+    for (case, mut world) in [stopped, tied, forgotten, mixed].into_iter().enumerate() {
+        world.run(5);
+        assert_eq!(states(&world, "c"), [Succeeded; 2], "{case}");
+    }
+}

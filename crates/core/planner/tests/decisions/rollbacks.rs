@@ -421,13 +421,34 @@ fn a_rollback_while_a_file_that_only_adds_replicas_is_unfinished_undoes_that_fil
 }
 
 #[test]
-fn a_scale_or_restart_just_before_an_automatic_rollback_does_not_deploy_the_failed_program() {
+fn a_restart_just_before_an_automatic_rollback_does_what_it_would_just_after() {
+    let kinds =
+        ["cpu = 1", "class = 'reserved'", "promise", "promise; canary = {}", "volumes = ['data']"];
+    for (fields, state) in
+        kinds.iter().flat_map(|it| [(it, Rollout::Failed), (it, Rollout::RollingBack)])
+    {
+        let mut world = serving(4, &format!("replicas = 2; {fields}"));
+        world.programs.insert("broken", Program { starts: false, ..IDLE });
+        world.accept(&format!("web broken; replicas = 2; {fields}"));
+        world.run_until(60, |world| world.job("web").rollout == state);
+        let before = world.tasks("web");
+        let restart = world.request(Request::Restart { job: "web".parse().unwrap() });
+        assert!(matches!(&restart, Outcome::Accepted(it) if it.version == 4), "{restart:?}");
+        assert_eq!(world.job("web").spec().template.command, ["v1"]);
+        world.run(60);
+        assert_eq!(programs(&world), ["v1"; 2], "{fields}, {state:?}");
+        assert_eq!(world.job("web").rollout, Rollout::Complete);
+        assert!(world.tasks("web").iter().all(|task| before.iter().all(|it| it.id != task.id)));
+        assert!(world.job("web").failure_of(2).is_some());
+    }
+}
+
+#[test]
+fn a_scale_just_before_an_automatic_rollback_does_not_deploy_the_failed_program() {
     let mut world = serving(2, "replicas = 2");
     world.programs.insert("broken", Program { starts: false, ..IDLE });
     world.accept("web broken; replicas = 2");
     world.run_until(20, |world| world.job("web").rollout == Rollout::Failed);
-    let restart = world.request(Request::Restart { job: "web".parse().unwrap() });
-    assert!(matches!(restart, Outcome::Refused(_)));
     world.request(scale(3));
     assert_eq!(world.job("web").spec().template.command, ["v1"]);
     world.run(20);
@@ -604,4 +625,109 @@ fn a_restart_that_has_failed_can_be_repeated_at_once() {
     assert!(matches!(repeated, Outcome::Accepted(_)), "{repeated:?}");
     world.run(60);
     assert_eq!((world.job("web").rollout, world.ready("web").len()), (Rollout::Complete, 2));
+}
+
+/// Versions 1 to 3 have rolled out, and only the last can still start.
+fn after_a_migration(cluster_version: u32, fields: &str) -> World {
+    let mut world = World::at_version(cluster_version, 2, 8.0);
+    world.request(Request::Access(AccessChange::SetSecret(
+        "key".parse().unwrap(),
+        Secret::new("a"),
+    )));
+    for program in ["v1", "v2", "v3; secrets.KEY = 'key'"] {
+        world.accept(&format!("web {program}; {fields}"));
+        world.run(80);
+    }
+    world.programs.extend(["v1", "v2"].map(|it| (it, Program { starts: false, ..IDLE })));
+    world
+}
+
+#[test]
+fn the_version_that_a_failed_rollback_left_can_be_named() {
+    for (fields, stops_first) in
+        [("cpu = 1", false), ("promise", false), ("class = 'reserved'", true)]
+    {
+        for tries in 1..=2 {
+            let mut world = after_a_migration(3, fields);
+            let serving = world.tasks("web")[0].id;
+            for _ in 0..tries {
+                assert!(roll_back(&mut world));
+                world.run(60);
+                assert_eq!(world.job("web").rollout, Rollout::Failed);
+            }
+            assert_eq!(roll_back_to(&mut world, Some(3)), Ok(()), "{fields}, {tries}");
+            assert_eq!(programs(&world), ["v3"], "{fields}, {tries}");
+            assert_eq!(world.job("web").rollout, Rollout::Complete);
+            assert_eq!(world.tasks("web")[0].id != serving, stops_first);
+            world.accept(&format!("web v4; {fields}; canary = {{}}"));
+            assert_eq!(world.job("web").baseline().unwrap().spec.template.command, ["v3"]);
+        }
+    }
+}
+
+#[test]
+fn the_version_that_a_rollback_left_comes_back_neither_unasked_nor_after_that_has_rolled_out() {
+    let mut world = after_a_migration(3, "cpu = 1");
+    assert!(roll_back(&mut world));
+    world.accept("web v1; env.V = 2");
+    world.run(100);
+    assert_eq!(world.job("web").spec().template.command, ["v2"]);
+    world.programs.insert("v2", IDLE);
+    world.run_until(100, |world| world.job("web").rollout == Rollout::Complete);
+    assert!(roll_back_to(&mut world, Some(3)).is_err());
+
+    // Servers of the last release forget it at once.
+    let mut world = after_a_migration(2, "cpu = 1");
+    assert!(roll_back(&mut world));
+    assert!(roll_back_to(&mut world, Some(3)).is_err());
+}
+
+#[test]
+fn deleting_the_secret_of_a_version_that_a_rollback_left_forgets_that_version_alone() {
+    let mut world = after_a_migration(3, "class = 'reserved'");
+    assert!(roll_back(&mut world));
+    replace_secret(&mut world, "key", |_| {});
+    assert!(roll_back_to(&mut world, Some(3)).is_err());
+    assert_eq!(roll_back_to(&mut world, Some(1)), Ok(()));
+}
+
+/// Deletes a secret, and later gives its name to another.
+fn replace_secret(world: &mut World, name: &str, meanwhile: impl FnOnce(&mut World)) {
+    let name = || name.parse().unwrap();
+    let deletion = world.request(Request::Access(AccessChange::RemoveSecret(name())));
+    assert!(matches!(deletion, Outcome::Accepted(_)), "{deletion:?}");
+    meanwhile(world);
+    world.request(Request::Access(AccessChange::SetSecret(name(), Secret::new("another"))));
+}
+
+#[test]
+fn a_finished_job_forgets_the_versions_whose_secret_is_deleted() {
+    let apply = |world: &mut World, secret: &str| {
+        let set = AccessChange::SetSecret(secret.parse().unwrap(), Secret::new("text"));
+        world.request(Request::Access(set));
+        world.accept(&format!("web ok; tasks = 1; secrets.KEY = '{secret}'"));
+        world.run(5);
+    };
+    // Whether the job has only a record at the deletion, and at the rollback.
+    for (before, after) in [(1, 1), (1, 3600), (3600, 1)] {
+        for (cluster_version, deleted, to, returns) in [
+            (3, "first", 1, false),
+            (3, "first", 2, true),
+            (3, "third", 3, false),
+            (2, "first", 1, true),
+        ] {
+            let mut world = World::at_version(cluster_version, 1, 8.0);
+            world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
+            ["first", "second", "third"].into_iter().for_each(|it| apply(&mut world, it));
+            world.skip(before);
+            replace_secret(&mut world, deleted, |world| {
+                if deleted == "third" {
+                    apply(world, "fourth");
+                }
+            });
+            world.skip(after);
+            let case = format!("{cluster_version}, {deleted}, {to}, {before}, {after}");
+            assert_eq!(roll_back_to(&mut world, Some(to)).is_ok(), returns, "{case}");
+        }
+    }
 }

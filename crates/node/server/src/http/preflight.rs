@@ -12,12 +12,12 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use axum::{
     body::{Body, Bytes, HttpBody},
     extract::{Request, State},
-    http::{HeaderMap, StatusCode, header, request::Parts},
+    http::{HeaderMap, Method, StatusCode, header, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use parking_lot::Mutex;
-use tailbound_api::{EPOCH, Role};
+use tailbound_api::{EPOCH, IDEMPOTENCY_KEY, Role};
 use tailbound_consensus::Refusal;
 use tailbound_ledger::Ledger;
 use tailbound_model::{DEFAULT_TEAM, TeamName};
@@ -65,6 +65,16 @@ pub struct Cleared {
     pub token: Option<[u8; 32]>,
     /// When a write that has not been proposed is refused.
     pub deadline: Instant,
+}
+
+impl Cleared {
+    /// Whether a local route can go through the log, and so honour an idempotency key. It must answer
+    /// even when the cluster takes no writes, since it may be what mends that.
+    pub fn can_keep_a_key(&self, replica: &Replica) -> bool {
+        self.confirmed
+            && self.ledger.cluster_version() >= 3
+            && replica.check_serving(&self.ledger).is_ok()
+    }
 }
 
 /// The preflight of one route.
@@ -157,6 +167,13 @@ impl Preflight {
         let arrived = Instant::now();
         if let Access::Local(_) | Access::Read(_) | Access::Rehearsal(_) = self.access {
             let cleared = self.clear(parts, role, arrived + HANDOFF_TIMEOUT).await?;
+            if matches!(self.access, Access::Local(_))
+                && parts.method == Method::POST
+                && parts.headers.contains_key(IDEMPOTENCY_KEY)
+                && cleared.can_keep_a_key(&self.replica)
+            {
+                return self.answer_write(parts, body, next, (role, arrived)).await;
+            }
             let is_watcher = extract::is_long_poll(&parts.uri);
             let crowd = (cleared.scope.own().cloned(), is_watcher);
             let turns =
@@ -174,6 +191,16 @@ impl Preflight {
             }
             return self.replica.capacity.hold(answer);
         }
+        self.answer_write(parts, body, next, (role, arrived)).await
+    }
+
+    async fn answer_write(
+        &self,
+        parts: &Parts,
+        body: &Bytes,
+        next: Next,
+        (role, arrived): (Role, Instant),
+    ) -> ApiResult<Response> {
         let response = self.answer_at_leader(parts, body, next, role).await.into_response();
         if is_late_refusal(&response, arrived) {
             return Err(ApiError::unknown("the quorum was lost during the request"));

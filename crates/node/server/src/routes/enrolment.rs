@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Extension, Json,
+    Json,
     extract::{Request as HttpRequest, State},
     http::StatusCode,
     response::{IntoResponse, Response},
@@ -35,9 +35,10 @@ const MAX_LABEL_BYTES: usize = 2048;
 
 pub async fn create_token(
     State(replica): State<Arc<Replica>>,
-    Extension(Cleared { ledger, confirmed, token, .. }): Extension<Cleared>,
+    write: Write,
     Input(new): Input<NewJoinToken>,
 ) -> ApiResult<Json<IssuedToken>> {
+    let Cleared { confirmed, token, .. } = write.cleared;
     let role = role_of(new.role);
     // The quorum may be waiting for this very server. Any but a rescue token may have been revoked.
     let is_member =
@@ -56,8 +57,16 @@ pub async fn create_token(
     };
     let names = names.map_err(|error| ApiError::invalid("name", error))?;
     let expires = expiry(replica.time(), new.ttl_seconds.unwrap_or(DEFAULT_TTL_SECONDS))?;
-    let (authority, labels) = (replica.folder.authority.get()?, labels_of(role, new.labels)?);
-    let token = authority.join_token(role, names, expires, ledger.version());
+    let (authority, labels) =
+        (replica.folder.authority.get()?, labels_of(role, new.labels.clone())?);
+    let (issued, expires) = if write.has_key() && write.cleared.can_keep_a_key(&replica) {
+        let request = Request::Access(AccessChange::MakeJoinToken(expires));
+        let first = write.commit(request, &new).await?.join_token;
+        first.ok_or_else(|| ApiError::unknown("the key stands for no join token"))?
+    } else {
+        (write.cleared.ledger.version(), expires)
+    };
+    let token = authority.join_token(role, names, expires, issued);
     let token = authority.fix_labels(token, labels);
     Ok(Json(IssuedToken { token: token.to_string(), expires: Some(expires.seconds()) }))
 }

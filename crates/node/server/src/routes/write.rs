@@ -62,6 +62,10 @@ impl FromRequestParts<Arc<Replica>> for Write {
 }
 
 impl Write {
+    pub fn has_key(&self) -> bool {
+        self.key.is_some()
+    }
+
     /// Commits `request`. `meaning` is its parsed body, so that a repeat is recognised however its
     /// JSON is spelt.
     pub async fn commit(self, request: Request, meaning: impl Serialize) -> ApiResult<Receipt> {

@@ -42,6 +42,25 @@ async fn a_repeat_gets_the_first_token_and_expiry_even_after_its_revocation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_repeat_on_any_server_gets_the_first_join_token() {
+    const REQUEST: &str = "POST /v1/join-tokens";
+    let cluster = hollow_cluster(3, 1).await;
+    let wanted = r#"{"role": "agent", "name": "new", "labels": {"zone": "a"}}"#;
+    let is_raised =
+        async || cluster.client().cluster().await.ok().filter(|it| it.cluster_version >= 3);
+    common::eventually("the cluster's version", is_raised).await;
+    let keyed = |server, key| Api::of(&cluster, server).header("idempotency-key", key);
+    let first = keyed("server-1", "k").until(200, REQUEST, wanted).await;
+    // A token that was made afresh would be later than this write.
+    Api::of(&cluster, "server-1").until(200, "PUT /v1/jobs/web", SERVICE).await;
+    for server in ["server-1", "server-2", "server-3"] {
+        assert_eq!(keyed(server, "k").until(200, REQUEST, wanted).await, first);
+    }
+    keyed("server-2", "k").until(422, REQUEST, r#"{"role": "relay"}"#).await;
+    assert_ne!(keyed("server-2", "other").until(200, REQUEST, wanted).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_repeat_gets_the_first_refusal_to_revoke_a_host() {
     let cluster = hollow_cluster(1, 1).await;
     let api = Api::of(&cluster, "server-1");
