@@ -25,6 +25,10 @@ impl Allowance {
         self.limit.is_none_or(|limit| limit >= 1.0)
     }
 
+    pub(super) fn has_limit(&self) -> bool {
+        self.limit.is_some()
+    }
+
     pub(super) fn has_credit(&self) -> bool {
         self.limit.is_none() || self.credit >= 1.0
     }

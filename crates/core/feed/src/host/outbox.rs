@@ -18,7 +18,8 @@ use crate::{Bundle, Cell, FleetTime, Ranges, Up};
 pub const HOST_RETENTION: u64 = 24 * 3600;
 /// The deltas of any more starts are dropped.
 pub const MAX_STARTS: usize = 512;
-/// Deltas are a second apart, and relays hold a resent one for about two seconds longer than a new one.
+/// Deltas are a second apart, and relays hold a resent one for up to two seconds longer than a new one. While
+/// they have a limit, they hold any old one as long.
 const OVERTAKEN_BY: u64 = 3;
 /// The first few tries each wait twice as long as the last.
 const MAX_DOUBLINGS: u32 = 2;
@@ -63,6 +64,9 @@ struct Delta {
     /// It is lost if a receipt that names this sequence of the present start, or a later one, lacks it.
     /// `None` until it has been sent.
     lost_at: Option<u64>,
+    /// The newest delta when it was sent, if it has been sent once, and under no limit. Relays keep such deltas
+    /// in order, so any later one that is heard shows that it is lost.
+    in_order_with: Option<u64>,
     tries: u32,
     /// Whether it could be part of a service-wide breach, and so may not be put off.
     is_over_target: bool,
@@ -78,6 +82,7 @@ impl Delta {
             made,
             date: bundle.contributors[0].made,
             lost_at,
+            in_order_with: None,
             tries: 0,
             is_over_target: bundle.cells.values().any(Cell::is_over_target),
             guessed: None,
@@ -292,6 +297,7 @@ impl Outbox {
                 if due.len() < BURST && (is_free || allowance.has_credit()) {
                     allowance.spend(usize::from(!is_free));
                     delta.lost_at = Some(self.last + OVERTAKEN_BY);
+                    delta.in_order_with = (!allowance.has_limit()).then_some(self.last);
                     due.push((Way::New, newest.unwrap_or_else(|| delta.bundle())));
                     continue;
                 }
@@ -304,8 +310,13 @@ impl Outbox {
         if self.credit > 0 && allowance.has_credit() {
             let earlier = self.earlier.values_mut().filter(|it| it.is_answered);
             let all = earlier.flat_map(|it| &mut it.deltas).chain(&mut self.deltas);
-            let lost = all.filter(|delta| delta.lost_at.is_some_and(|at| at <= self.heard));
+            let keeps_order = !allowance.has_limit();
+            let lost = all.filter(|delta| {
+                delta.lost_at.is_some_and(|at| at <= self.heard)
+                    || keeps_order && delta.in_order_with.is_some_and(|last| last < self.heard)
+            });
             for delta in lost.take(mem::take(&mut self.credit)) {
+                delta.in_order_with = None;
                 delta.tries = (delta.tries + 1).min(MERGED_TRIES + 1);
                 delta.lost_at =
                     Some(self.last + 1 + (OVERTAKEN_BY << (delta.tries - 1).min(MAX_DOUBLINGS)));

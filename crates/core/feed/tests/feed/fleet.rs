@@ -387,7 +387,7 @@ impl Fleet {
             router.handle_interval(0, self.is_overloaded);
         }
         let (pulses, beacons) = (router.poll(self.now), router.beacons(self.now));
-        let old = backlog.poll(self.now, router.catching_up(self.now));
+        let old = backlog.poll(self.now, router.load(), router.catching_up(self.now));
         let old = old.into_iter().filter_map(|(way, mut it)| Some(way.carry(it.take()?)));
         for up in merger.take().map(Up::Bundle).into_iter().chain(old).chain([Up::Beacons(beacons)])
         {

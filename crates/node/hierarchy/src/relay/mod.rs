@@ -342,7 +342,7 @@ impl Relay {
         // Hosts need not wait while it is packed.
         let mut merger = self.merger.lock().poll(load).unwrap_or_default();
         merger.take_calls().for_each(|calls| self.send_up(calls));
-        let old = self.backlog.lock().poll(clock::now(), present);
+        let old = self.backlog.lock().poll(clock::now(), load, present);
         let all = [(tailbound_feed::Way::New, merger)].into_iter().chain(old);
         all.filter_map(|(way, mut it)| Some(way.carry(it.take()?))).for_each(|up| self.send_up(up));
     }
