@@ -24,6 +24,9 @@ pub(crate) struct Row {
     /// By their first second.
     pub cells: Vec<(u64, Stored)>,
     pub holes: Steps,
+    /// Those of the holes' tasks that are in a cell too.
+    #[serde(default)]
+    pub doubts: Steps,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use crate::{
     Counted, Life, MEMORY, Ranges, Receipt,
     calls::Calls,
     debts::{Charges, Debts},
+    doubts::Doubts,
     sealer::{SETTLE_SECONDS, STRIDE_SECONDS},
 };
 
@@ -88,6 +89,8 @@ struct Host {
     starts: Vec<Start>,
     debts: Debts,
     calls: Calls,
+    #[serde(default)]
+    doubts: Doubts,
     /// What its next receipts will say was [`Receipt::heard`].
     #[serde(skip)]
     heard: Vec<(Incarnation, u64)>,
@@ -135,6 +138,17 @@ impl Books {
         self.hosts.entry(host).or_default().starts.push(start);
     }
 
+    /// Goes on from another leader, which had settled the seconds before `until`.
+    pub fn resume(&mut self, until: u64) {
+        for Host { starts, doubts, .. } in self.hosts.values_mut() {
+            for closed in starts.iter().flat_map(|it| it.closed.iter()) {
+                let last = (closed.end - 1 > closed.start).then_some(closed.end - 1);
+                let ends = last.into_iter().chain([closed.start]).filter(|it| *it >= until);
+                ends.for_each(|second| doubts.handle_closed_earlier(second));
+            }
+        }
+    }
+
     /// Counts all of a bundle's deltas or none, since a merged sketch cannot be taken apart, and says which.
     /// Deltas that were made in the `forgotten` seconds may have been counted by books that are lost.
     pub fn admit(
@@ -176,7 +190,13 @@ impl Books {
                 true => one.sequence.saturating_add(1),
                 false => one.kept_from.min(one.sequence),
             });
-            whole.into_iter().flatten().for_each(|second| host.debts.pay(second, charges));
+            if let Some((second, roster)) = one.closes.as_ref().filter(|_| is_new) {
+                host.doubts.handle_closed(*second, roster);
+            }
+            for second in whole.into_iter().flatten() {
+                host.debts.pay(second, charges);
+                host.doubts.lift(second, charges);
+            }
         }
         is_new
     }
@@ -218,9 +238,11 @@ impl Books {
             let needed = second.saturating_sub(1)..newest.end.min(second + 2);
             if !self.starts(name).iter().any(|it| it.closed.covers(needed.clone())) {
                 let alive = lives.iter().filter(|life| life.seconds.contains(&second));
-                alive.for_each(|life| {
-                    *awaited.0.entry((life.job, second..second + 1)).or_default() += 1
-                });
+                let alive = Vec::from_iter(alive.map(|life| life.job));
+                awaited.add(&alive, &(second..second + 1), 1);
+                if let Some(host) = self.hosts.get(name) {
+                    host.doubts.note_awaited(second, &alive, awaited);
+                }
             }
         }
     }
@@ -247,8 +269,9 @@ impl Books {
         gaps.for_each(|gap| debts.charge(gap, lives, charges));
     }
 
-    /// Forgets what no host can send any more, and yields receipts for the hosts that were heard since the last call.
-    pub fn close(&mut self, age: u64, now_second: u64) -> Vec<Receipt> {
+    /// Ends a seal, once every host is settled: charges the doubts, forgets what no host can send any more, and
+    /// yields receipts for the hosts that were heard since the last call.
+    pub fn close(&mut self, age: u64, now_second: u64, charges: &mut Charges) -> Vec<Receipt> {
         let unsettled = now_second.saturating_sub(SETTLE_SECONDS)..=now_second + STRIDE_SECONDS;
         let mut receipts = Vec::new();
         self.hosts.retain(|name, host| {
@@ -267,6 +290,7 @@ impl Books {
                     (asked.into_iter().map(done).collect(), holds.is_none());
                 receipts.push(Receipt { host: name.clone(), heard, done, is_for_each_server });
             }
+            host.doubts.settle(&host.debts, *unsettled.start(), charges);
             host.calls.forget_settled(&unsettled);
             host.starts.retain(|start| age.saturating_sub(start.heard) <= MEMORY);
             host.debts.forget_before(now_second.saturating_sub(MEMORY));

@@ -23,27 +23,51 @@ pub struct Life {
     pub seconds: Range<u64>,
 }
 
-/// By job and seconds, how many more tasks are unreported than at the last seal.
-#[derive(Debug, Default)]
-pub(crate) struct Charges(pub HashMap<(JobId, Range<u64>), i64, FixedState>);
+type Changes = HashMap<(JobId, Range<u64>), i64, FixedState>;
+
+/// By job and seconds, what has changed since the last seal.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Charges {
+    /// How many more tasks are unreported.
+    pub holes: Changes,
+    /// How many more of those are in a cell too. See [`crate::doubts`].
+    pub doubts: Changes,
+}
 
 impl Charges {
-    /// A block of the changes to the holes, with the seconds that it spans.
+    pub fn len(&self) -> usize {
+        self.holes.len() + self.doubts.len()
+    }
+
+    /// A block of the changes, with the seconds that it spans.
     pub fn into_block(self) -> Option<(Range<u64>, Builder)> {
-        let mut runs = Vec::from_iter(self.0.into_iter().filter(|(_, tasks)| *tasks != 0));
-        runs.sort_unstable_by_key(|((job, _), _)| *job);
-        let seconds = runs.iter().map(|((_, seconds), _)| seconds.clone());
+        let both = [(self.holes, false), (self.doubts, true)].into_iter();
+        let runs = both.flat_map(|(all, is_doubt)| {
+            all.into_iter().map(move |((job, seconds), tasks)| (job, is_doubt, seconds, tasks))
+        });
+        let mut runs = Vec::from_iter(runs.filter(|(.., tasks)| *tasks != 0));
+        runs.sort_unstable_by_key(|(job, ..)| *job);
+        let seconds = runs.iter().map(|(_, _, seconds, _)| seconds.clone());
         let span = seconds.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
         let mut block = Builder::default();
-        for row in runs.chunk_by(|a, b| a.0.0 == b.0.0) {
-            let holes = row.iter().map(|((_, seconds), tasks)| (seconds.clone(), *tasks)).collect();
-            block.push(row[0].0.0, &Row { holes, ..Row::default() });
+        for row in runs.chunk_by(|a, b| a.0 == b.0) {
+            let [holes, doubts] = [false, true].map(|is_doubt| {
+                row.iter().filter(|it| it.1 == is_doubt).map(|it| (it.2.clone(), it.3)).collect()
+            });
+            block.push(row[0].0, &Row { holes, doubts, ..Row::default() });
         }
         Some((span, block))
     }
 
-    fn add(&mut self, jobs: &[JobId], seconds: &Range<u64>, tasks: i64) {
-        jobs.iter().for_each(|job| *self.0.entry((*job, seconds.clone())).or_default() += tasks);
+    pub fn add(&mut self, jobs: &[JobId], seconds: &Range<u64>, tasks: i64) {
+        jobs.iter()
+            .for_each(|job| *self.holes.entry((*job, seconds.clone())).or_default() += tasks);
+    }
+
+    pub fn doubt(&mut self, jobs: &[JobId], second: u64, tasks: i64) {
+        let seconds = second..second.saturating_add(1);
+        jobs.iter()
+            .for_each(|job| *self.doubts.entry((*job, seconds.clone())).or_default() += tasks);
     }
 }
 
@@ -56,7 +80,8 @@ impl Debts {
         self.0.is_empty()
     }
 
-    fn at(&self, second: u64) -> &[JobId] {
+    /// The job of each task that is owed in `second`.
+    pub fn at(&self, second: u64) -> &[JobId] {
         let debt = self.0.get(self.0.partition_point(|(seconds, _)| seconds.end <= second));
         debt.filter(|(seconds, _)| seconds.start <= second).map_or(&[], |(_, jobs)| jobs)
     }

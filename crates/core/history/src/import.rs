@@ -67,7 +67,7 @@ pub(crate) struct Imported {
 pub struct Import {
     has_begun: bool,
     slices: Vec<(Tier, u64, Bytes)>,
-    holes: Charges,
+    charges: Charges,
     /// The files of the last draft.
     drafted: Vec<File>,
 }
@@ -93,7 +93,7 @@ impl Import {
     }
 
     fn add_hole(&mut self, job: JobId, seconds: Range<u64>, tasks: u64) {
-        let hole = self.holes.0.entry((job, seconds)).or_default();
+        let hole = self.charges.holes.entry((job, seconds)).or_default();
         *hole = hole.saturating_add_unsigned(tasks);
     }
 
@@ -110,9 +110,7 @@ impl Import {
                 .iter()
                 .map(|(tier, start, it)| (*tier, *start, name(it.clone())))
                 .collect(),
-            holes: Charges(self.holes.0.clone())
-                .into_block()
-                .map(|(span, it)| (span, name(it.finish()))),
+            holes: self.charges.clone().into_block().map(|(span, it)| (span, name(it.finish()))),
         };
         self.drafted = files.iter().map(|(file, _)| *file).collect();
         Draft::new(Change { number, edit: Edit::Import(imported) }, files)

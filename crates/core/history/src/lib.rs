@@ -15,6 +15,7 @@ mod block;
 mod books;
 mod calls;
 mod debts;
+mod doubts;
 mod draft;
 mod file;
 mod ideal;

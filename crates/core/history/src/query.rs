@@ -89,7 +89,7 @@ impl<F: Files> Reading<'_, F> {
     ) -> Result<Vec<Window>, Unreadable> {
         let mut cells = self.cells(job)?.split_off(&(own_from, Tier::Second));
         cells.retain(|_, cell| !(self.skips_taskless && cell.is_taskless()));
-        let holes = Holes::of(&rollup::holes(&mut self.holes, job)?);
+        let [holes, doubts] = rollup::holes(&mut self.holes, job)?.each_ref().map(Holes::of);
         let (mut cells, mut windows, mut reached) = (cells.into_iter().peekable(), Vec::new(), 0);
         loop {
             let hole = holes.next(reached.max(self.grid.range.start).max(own_from));
@@ -115,10 +115,12 @@ impl<F: Files> Reading<'_, F> {
             let unreported = holes.within(&seconds);
             let unknown: u64 = self.known.gaps(seconds.clone()).map(|it| it.end - it.start).sum();
             let known = 1.0 - unknown as f64 / (seconds.end - seconds.start) as f64;
-            let expected = expected.saturating_add(unreported);
+            let doubted = doubts.within(&seconds).min(unreported);
+            let (all, expected) =
+                (sum.finish().doubting(doubted), expected.saturating_add(unreported - doubted));
             reached = seconds.end;
             let short = unreported > 0;
-            windows.push(Window::of(seconds, (sum.finish(), which), (expected, known), short));
+            windows.push(Window::of(seconds, (all, which), (expected, known), short));
         }
     }
 }
@@ -177,7 +179,10 @@ impl Manifest {
             only.as_mut().map_or_else(|| reading.next_job(), |it| it.next().copied())
         {
             let (mut sum, mut heard) = (Sum::default(), 0);
-            let mut expected = Holes::of(&rollup::holes(&mut reading.holes, job)?).within(&seconds);
+            let [unreported, doubted] =
+                rollup::holes(&mut reading.holes, job)?.map(|it| Holes::of(&it).within(&seconds));
+            let doubted = doubted.min(unreported);
+            let mut expected = unreported - doubted;
             for ((_, tier), stored) in reading.cells(job)? {
                 let has_news =
                     stored.cell().tasks > 0 || !stored.cell().series.requests().is_empty();
@@ -185,7 +190,7 @@ impl Manifest {
                 expected = expected.saturating_add(stored.expected());
                 sum.add(None, &stored);
             }
-            let all = sum.finish();
+            let all = sum.finish().doubting(doubted);
             let coverage =
                 (all.measured(Which::Requests) / expected.max(1) as f64).min(1.0) * known;
             excerpt.0.insert(
@@ -232,11 +237,10 @@ impl Manifest {
         let mut reading = self.reading(start..end, u64::MAX, files)?;
         let mut account = Account { seconds: start..end, ..Account::default() };
         let mut batch = Sum::default();
-        // An attempt is whole as it arrives, so the newest count too.
-        self.reading(seconds, u64::MAX, files)?
-            .cells(ALL_BATCH)?
-            .values()
-            .for_each(|cell| batch.add(None, cell));
+        for ((first, tier), cell) in reading.cells(ALL_BATCH)? {
+            account.seconds.end = account.seconds.end.max(tier.seconds(first).end);
+            batch.add(None, &cell);
+        }
         account.attempts = batch.finish().attempts();
         for (job, named) in jobs {
             for window in reading.windows((job, named.from), Which::Requests)? {

@@ -83,10 +83,18 @@ pub(crate) fn of_hour(files: &impl Files, hour: &Hour, start: u64) -> Result<Byt
     Ok(block.finish())
 }
 
-/// A job's holes in all of the files.
-pub(crate) fn holes(readers: &mut [Reader<impl Files>], job: JobId) -> Result<Steps, Unreadable> {
-    let rows: Result<Vec<_>, _> = readers.iter_mut().map(|reader| reader.take(job)).collect();
-    Ok(rows?.iter().flatten().flat_map(|row| row.holes.runs()).collect())
+/// A job's holes in all of the files, and its doubts.
+pub(crate) fn holes(
+    readers: &mut [Reader<impl Files>],
+    job: JobId,
+) -> Result<[Steps; 2], Unreadable> {
+    let rows: Vec<_> =
+        readers.iter_mut().map(|reader| reader.take(job)).collect::<Result<_, _>>()?;
+    let rows = || rows.iter().flatten();
+    Ok([
+        rows().flat_map(|it| it.holes.runs()).collect(),
+        rows().flat_map(|it| it.doubts.runs()).collect(),
+    ])
 }
 
 /// Holes that have been filled cancel out, and those in `blind` seconds no longer matter.
@@ -97,13 +105,11 @@ pub(crate) fn of_holes(
 ) -> Result<Bytes, Unreadable> {
     let (mut readers, mut block) = (Reader::open_all(files, merged)?, Builder::default());
     while let Some(job) = Reader::next_job(&readers) {
-        let all = holes(&mut readers, job)?;
-        let holes: Steps = all
-            .runs()
-            .flat_map(|(run, tasks)| blind.gaps(run).map(move |it| (it, tasks)))
-            .collect();
-        if !holes.is_empty() {
-            block.push(job, &Row { holes, ..Row::default() });
+        let [holes, doubts]: [Steps; 2] = holes(&mut readers, job)?.map(|all| {
+            all.runs().flat_map(|(run, tasks)| blind.gaps(run).map(move |it| (it, tasks))).collect()
+        });
+        if !holes.is_empty() || !doubts.is_empty() {
+            block.push(job, &Row { holes, doubts, ..Row::default() });
         }
     }
     Ok(block.finish())

@@ -110,10 +110,12 @@ impl Sealer {
         manifest: &Manifest,
         files: &impl Files,
     ) -> Result<Self, Unreadable> {
+        let mut books: Books = load(files, manifest.books)?;
+        books.resume(manifest.progress.until);
         Ok(Self {
             term,
             number: manifest.number(Lane::Seals),
-            books: load(files, manifest.books)?,
+            books,
             names: load(files, manifest.names)?,
             has_new_names: false,
             unreached: BTreeSet::new(),
@@ -133,6 +135,7 @@ impl Sealer {
                 (self.names, self.has_new_names) = (names, true);
                 (self.progress.first, self.progress.until) = (Some(0), until);
                 self.progress.settled = known;
+                self.books.resume(until);
             }
             Exported::Slice(..) | Exported::Holes(_) => {}
         }
@@ -146,7 +149,7 @@ impl Sealer {
     /// Whether it should be given another bundle before its next seal.
     pub fn has_room(&self) -> bool {
         let Open { cells, vouched, minutes, charges, .. } = &self.open;
-        cells.len() + vouched.len() + charges.0.len() < MAX_CELLS && minutes.len() < MAX_MINUTES
+        cells.len() + vouched.len() + charges.len() < MAX_CELLS && minutes.len() < MAX_MINUTES
     }
 
     fn age(&self, now: Mono) -> u64 {
@@ -234,7 +237,7 @@ impl Sealer {
             self.books.settle(&stretches, (name, lives), &mut self.open.charges);
             self.books.note_awaited(&newest, (name, lives), &mut awaited);
         }
-        let receipts = self.books.close(self.progress.age, now_second);
+        let receipts = self.books.close(self.progress.age, now_second, &mut self.open.charges);
 
         let (number, mut files) = (self.number + 1, Vec::new());
         let mut name = |content: Bytes| {

@@ -105,7 +105,7 @@ impl Verdicts {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stored {
     pub(super) cell: Cell,
-    /// The tasks that silent hosts were taken to run. This and the next two are only in imported cells.
+    /// The tasks that silent hosts were taken to run. This and the next are only in imported cells.
     pub(super) presumed: u64,
     /// Those of them whose hosts have since said what they really ran. Any more are tasks that a gap
     /// expects, and that their hosts have said had ended.
@@ -141,6 +141,11 @@ impl Stored {
     /// Takes that mark back, since the job's callers were answered.
     pub fn answered() -> Self {
         Self { was_answered: true, ..Self::default() }
+    }
+
+    /// Takes so many more task-seconds as unmeasured, whatever their hosts have said.
+    pub fn doubting(self, tasks: u64) -> Self {
+        Self { doubted: self.doubted.saturating_add(tasks), ..self }
     }
 
     /// The task-seconds that should have reported.

@@ -191,7 +191,7 @@ fn a_server_that_hears_a_new_agent_first_does_not_doubt_the_second_in_which_it_l
     let windows = fleet.latency(JOB, last - 4..last + 2, 1);
     assert_eq!(
         Vec::from_iter(windows.iter().map(|it| it.coverage)),
-        [1.0, 1.0, 1.0, 1.0, 2.0 / 3.0, 2.0 / 3.0]
+        [1.0, 1.0, 1.0, 1.0, 0.5, 0.5]
     );
 }
 
@@ -275,7 +275,7 @@ fn a_task_that_started_just_before_an_outage_is_missed_while_its_agent_is_away()
         steady(&mut fleet, 120);
         let windows = fleet.latency(JOB, gone..gone + 20, 1);
         let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
-        assert_eq!(coverage, [&[0.5; 8][..], &[2.0 / 3.0], &[1.0; 11]].concat(), "{outage} s");
+        assert_eq!(coverage, [&[0.5; 9][..], &[1.0; 11]].concat(), "{outage} s");
     }
 }
 

@@ -132,8 +132,29 @@ fn a_restart_of_an_agent_shows_in_the_coverage_of_every_second_that_it_may_have_
     fleet.hosts[0] = fleet.new_host(0);
     steady(&mut fleet, 10);
     let coverage: Vec<_> = seconds(&fleet, EPOCH + 13).iter().map(|w| w.coverage).collect();
-    // The seconds that the two agents closed last and first are each expected once more.
-    assert_eq!(coverage[8..], [1.0, 2.0 / 3.0, 0.5, 2.0 / 3.0, 1.0]);
+    // The seconds that the two agents closed last and first may each lack requests.
+    assert_eq!(coverage[8..], [1.0, 0.5, 0.5, 0.5, 1.0]);
+}
+
+#[test]
+fn what_was_on_its_way_through_a_relay_that_died_is_two_seconds_late_and_is_resent_once() {
+    let mut fleet = Fleet::new(1, HOSTS);
+    steady(&mut fleet, 10);
+    let lost = fleet.second() - 1;
+    fleet.run(50);
+    fleet.restart_relay(0);
+    fleet.run(950);
+    let counted = [(); 3].map(|()| {
+        (0..HOSTS).for_each(|host| fleet.close(host, requests(PER_HOST, 0)));
+        let count = fleet.latency(JOB, lost..lost + 1, 1)[0].sketch.count();
+        fleet.run(1000);
+        count / PER_HOST
+    });
+    assert_eq!(counted, [3, 3, 6]);
+    (0..HOSTS).for_each(|host| fleet.close(host, requests(PER_HOST, 0)));
+    steady(&mut fleet, 20);
+    assert_exact(&fleet, fleet.second() - 2, "after the relay's death");
+    assert_eq!(fleet.replicas[0].resent, 1, "its three hosts' deltas go as one bundle");
 }
 
 #[test]

@@ -122,6 +122,7 @@ impl Lone {
             (self.now, self.second) = (self.now + Duration::from_secs(1), self.second + 1);
             for host in &mut self.hosts {
                 let (mut bundle, tasks) = (delta(&host.name, self.second - 1), host.running);
+                bundle.contributors[0].closes = Some((self.second - 1, vec![JOB; tasks as usize]));
                 let series = requests(REQUESTS * tasks, host.millis);
                 let cell = Cell { series, tasks, measured: 1000 * tasks, ..Cell::default() };
                 bundle.cells.insert((self.second - 1, JOB), cell);
@@ -182,6 +183,77 @@ fn one_hosts_extra_task_does_not_fill_anothers_hole() {
     lone.hosts[1].is_cut_off = false;
     lone.run(10);
     assert_eq!(lone.kinds(EPOCH + 10..EPOCH + 35, 1), [(1, 3 * REQUESTS, 1.0)]);
+}
+
+#[test]
+fn the_tasks_of_an_agent_that_restarts_are_unmeasured_in_its_last_second_and_the_next_ones_first() {
+    for (others, share) in [(0, 0.0), (2, 0.5), (6, 0.75)] {
+        // A leader that takes over at any of these times never heard which tasks the agents listed.
+        for new_leader_after in 0..8 {
+            let mut lone = Lone::new(u64::MAX);
+            for (host, tasks) in lone.hosts.iter_mut().zip([others, 2]) {
+                (host.granted, host.running) = (tasks, tasks as u64);
+            }
+            lone.run(10);
+            lone.hosts[1].outbox = Outbox::new(Incarnation(2), 16 << 20);
+            let (edges, context) = (EPOCH + 9..EPOCH + 11, format!("{others}, {new_leader_after}"));
+            for passed in 0..8 {
+                if passed == new_leader_after {
+                    lone.reopen();
+                }
+                lone.run(1);
+                let query = WindowQuery::requests(JOB, edges.clone(), 1);
+                let windows = lone.manifest.windows((&query, lone.second), &lone.disk).unwrap();
+                assert!(windows.iter().map(|it| it.coverage).eq([share; 2]), "{context}");
+                let recent = lone.manifest.excerpt(edges.clone(), None, &lone.disk).unwrap();
+                assert_eq!(recent.of(JOB).coverage, share, "{context}");
+            }
+            // Long enough for the minute to be rolled up.
+            lone.run(100);
+            let all = lone.manifest.account(EPOCH..EPOCH + 60, None, &lone.disk).unwrap();
+            // The first agents' first second is in doubt too.
+            let (all, tasks) = (&all.services[0].2, others as f64 + 2.0);
+            let measured = 59.0 * tasks - 4.0;
+            assert_eq!(
+                (all.measured, all.coverage),
+                (measured, measured / (60.0 * tasks)),
+                "{context}"
+            );
+        }
+    }
+}
+
+#[test]
+fn doubts_are_lifted_when_the_next_second_arrives_and_outlast_the_merging_of_holes() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.run(10);
+    lone.hosts[1].is_cut_off = true;
+    lone.run(40);
+    assert_eq!(lone.kinds(EPOCH + 8..EPOCH + 10, 1), [WHOLE, (1, 2 * REQUESTS, 0.5)]);
+    lone.reopen();
+    lone.hosts[1].is_cut_off = false;
+    lone.run(20);
+    assert_eq!(lone.kinds(EPOCH + 1..EPOCH + 65, 1), [WHOLE]);
+    assert_eq!(lone.windows(EPOCH + 1..EPOCH + 61, 60)[0].measured, 120.0);
+}
+
+#[test]
+fn accounts_that_adjoin_count_each_attempt_once() {
+    let mut lone = Lone::new(u64::MAX);
+    let (mut from, mut attempts) = (EPOCH, 0);
+    for seconds in [2, 10, 1, 0, 30] {
+        lone.run(seconds);
+        let account = lone.manifest.account(from..lone.second + 1, None, &lone.disk).unwrap();
+        (from, attempts) = (account.seconds.end, attempts + account.attempts.finished);
+        assert_eq!(attempts, 2 * (from - EPOCH));
+    }
+    assert_eq!(from, EPOCH + 39);
+
+    // Where only a rollup remains, the period says that all of it is counted.
+    lone.idle(3 * 3600);
+    let only = "other".parse().ok();
+    let account = lone.manifest.account(EPOCH + 5..EPOCH + 9, only.as_ref(), &lone.disk).unwrap();
+    assert_eq!((account.seconds, account.attempts.finished), (EPOCH..EPOCH + 60, 2 * 43));
 }
 
 #[test]
@@ -251,7 +323,7 @@ fn an_account_has_a_stopped_service_by_its_name_and_none_of_another_job_with_its
     for only in ["", "web"] {
         assert_eq!(
             read(&lone, only),
-            (EPOCH + 7..EPOCH + 106, 206, vec![("web".into(), 198 * REQUESTS)])
+            (EPOCH + 7..EPOCH + 106, 198, vec![("web".into(), 198 * REQUESTS)])
         );
     }
     assert_eq!(read(&lone, "other").2, []);
@@ -406,8 +478,8 @@ fn the_newest_seconds_have_coverage_at_once_and_a_silent_host_is_missed_in_them(
         Vec::from_iter(windows.iter().map(|it| it.coverage))
     };
     assert_eq!(newest_after(false), [1.0; 3]);
-    assert_eq!(newest_after(true), [1.0, 2.0 / 3.0, 0.5]);
-    assert_eq!(newest_after(true), [2.0 / 3.0, 0.5, 0.5]);
+    assert_eq!(newest_after(true), [1.0, 0.5, 0.5]);
+    assert_eq!(newest_after(true), [0.5; 3]);
 }
 
 #[test]
@@ -427,7 +499,7 @@ fn a_silent_gateway_is_missed_in_what_it_last_called_though_the_ledger_does_not_
     let query = WindowQuery::requests(called(JOB), EPOCH + 7..EPOCH + 27, 1);
     let windows = lone.manifest.windows((&query, 0), &lone.disk).unwrap();
     let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
-    assert_eq!(coverage, [&[1.0, 1.0, 0.5][..], &[0.0; 17]].concat());
+    assert_eq!(coverage, [&[1.0, 1.0][..], &[0.0; 18]].concat());
 }
 
 #[test]
@@ -451,5 +523,5 @@ fn a_routers_calls_are_missed_until_its_next_agent_has_closed_a_second_even_if_t
     }
     let query = WindowQuery::requests(called(JOB), EPOCH + 8..EPOCH + 27, 1);
     let windows = lone.manifest.windows((&query, 0), &lone.disk).unwrap();
-    assert_eq!(Vec::from_iter(windows.iter().map(|it| it.coverage)), [1.0, 0.5, 0.0, 0.0, 0.0]);
+    assert_eq!(Vec::from_iter(windows.iter().map(|it| it.coverage)), [1.0, 0.0, 0.0, 0.0, 0.0]);
 }
