@@ -227,10 +227,11 @@ fn a_task_that_ends_on_one_host_does_not_stand_in_for_that_of_a_silent_one() {
     let last = fleet.second() - 1;
     fleet.run(1000);
     fleet.hosts[0].feed.push_sketches(fleet.now, Some(last + 1), Vec::new());
-    fleet.run(500);
-    fleet.run(3000);
-    let window = fleet.latency(JOB, last..last + 1, 1).remove(0);
-    assert_eq!((window.sketch.count(), window.coverage), (PER_HOST, 0.5));
+    for wait in [500, 3000] {
+        fleet.run(wait);
+        let window = fleet.latency(JOB, last..last + 1, 1).remove(0);
+        assert_eq!((window.sketch.count(), window.coverage), (PER_HOST, 0.5));
+    }
 }
 
 #[test]

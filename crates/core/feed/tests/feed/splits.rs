@@ -72,16 +72,19 @@ fn a_split_of_most_of_an_hour_loses_nothing() {
     steady(&mut fleet, 3000);
     for _ in 0..7 {
         heal(&mut fleet);
-        assert_coverage_is_within_the_share_counted(&fleet);
+        assert_coverage_is_the_share_counted(&fleet);
     }
     assert_exact(&fleet, fleet.second() - 2, "seven minutes after healing");
     assert!(fleet.hosts.iter().all(|host| host.feed.backlog() <= (2, 0)));
 }
 
-fn assert_coverage_is_within_the_share_counted(fleet: &Fleet) {
-    for window in seconds(fleet, fleet.history.manifest.settled_until()) {
-        let share = window.sketch.count() as f64 / (HOSTS as u64 * PER_HOST) as f64;
-        assert!(window.coverage <= share, "{window:?}");
+/// A host's second is covered only once those on each side of it are counted too.
+fn assert_coverage_is_the_share_counted(fleet: &Fleet) {
+    let windows = seconds(fleet, fleet.history.manifest.settled_until());
+    for near in windows.windows(3) {
+        let counts = near.iter().map(|window| window.sketch.count());
+        let share = counts.min().unwrap() as f64 / (HOSTS as u64 * PER_HOST) as f64;
+        assert_eq!(near[1].coverage, share, "at {}", near[1].start);
     }
 }
 
@@ -104,7 +107,7 @@ fn a_split_beyond_what_hosts_can_hold_takes_bounded_memory_and_shows_in_coverage
     let kept = fleet.hosts[1].feed.backlog().0 / 2;
     assert!((100..500).contains(&kept), "{kept} s");
     (0..3).for_each(|_| heal(&mut fleet));
-    assert_coverage_is_within_the_share_counted(&fleet);
+    assert_coverage_is_the_share_counted(&fleet);
     let windows = seconds(&fleet, fleet.second() - 2);
     assert!(windows.iter().any(|window| window.coverage < 1.0));
     assert!(windows.iter().rev().take(170 + kept).all(|window| window.coverage == 1.0));

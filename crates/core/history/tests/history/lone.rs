@@ -1,5 +1,8 @@
 //! One server and two hosts, through what takes too long for the simulation or is beyond its faults.
 
+mod clocks;
+mod owing;
+
 use std::{ops::Range, time::Duration};
 
 use tailbound_feed::{
@@ -27,6 +30,7 @@ struct Host {
     /// Its tasks by the ledger, and in truth.
     granted: usize,
     running: u64,
+    granted_for: Range<u64>,
     is_cut_off: bool,
     millis: u64,
 }
@@ -34,6 +38,8 @@ struct Host {
 struct Lone {
     now: Mono,
     second: u64,
+    /// How far the server's clock is ahead of the hosts'.
+    server_ahead: i64,
     max_bytes: u64,
     manifest: Manifest,
     disk: Disk,
@@ -57,12 +63,14 @@ impl Lone {
             outbox: Outbox::new(Incarnation(1), 16 << 20),
             granted: 1,
             running: 1,
+            granted_for: EPOCH..u64::MAX,
             is_cut_off: false,
             millis: 3,
         });
         Self {
             now,
             second: EPOCH,
+            server_ahead: 0,
             max_bytes,
             manifest,
             disk,
@@ -87,11 +95,12 @@ impl Lone {
 
     fn draft_seal(&mut self) -> Draft {
         let promise = Promise { targets: vec![TARGET], rate: 200 };
+        let second = self.second.saturating_add_signed(self.server_ahead);
         self.sealer
-            .handle_services(self.second, self.service.iter().map(|name| (JOB, name, &promise)));
-        let life = Life { job: JOB, seconds: EPOCH..u64::MAX };
-        let lives = self.hosts.iter().map(|host| (&host.name, vec![life.clone(); host.granted]));
-        self.sealer.seal((self.now, self.second), lives).unwrap()
+            .handle_services(second, self.service.iter().map(|name| (JOB, name, &promise)));
+        let life = |host: &Host| Life { job: JOB, seconds: host.granted_for.clone() };
+        let lives = self.hosts.iter().map(|host| (&host.name, vec![life(host); host.granted]));
+        self.sealer.seal((self.now, second), lives).unwrap()
     }
 
     fn seal(&mut self) {
