@@ -33,6 +33,9 @@ pub struct RouterReport {
     /// The requests that it refused as a surge, dated as its `windows` are.
     #[serde(default)]
     pub refused: Vec<(Mono, JobId, u64)>,
+    /// The failed requests of its `windows` that a replica answered, and so that their hosts count too.
+    #[serde(default)]
+    pub failed_answers: Vec<(Mono, JobId, u64)>,
 }
 
 /// What a request counts for.
@@ -95,6 +98,7 @@ pub struct Meter {
     closed: Vec<(Mono, JobId, Summary)>,
     /// In the open window, and in those that are closed.
     refused: (u64, Vec<(Mono, JobId, u64)>),
+    failed_answers: (u64, Vec<(Mono, JobId, u64)>),
     /// The start of the second in which it last gave a whole report.
     reported: Mono,
     service: Contact,
@@ -202,6 +206,16 @@ impl Meter {
 
     /// A request has ended with a replica's answer.
     pub fn handle_request(&mut self, now: Mono, wait: Wait, failed: bool) {
+        self.count(now, wait, failed);
+        self.failed_answers.0 += u64::from(failed && !wait.targets(&self.targets).is_empty());
+    }
+
+    /// The router has cut a request off, whatever its replica makes of it.
+    pub fn handle_cut(&mut self, now: Mono, wait: Wait) {
+        self.count(now, wait, true);
+    }
+
+    fn count(&mut self, now: Mono, wait: Wait, failed: bool) {
         if wait.counting == Counting::Excluded {
             return;
         }
@@ -220,7 +234,7 @@ impl Meter {
     pub fn handle_failure(&mut self, now: Mono, wait: Wait, was_sent: bool) {
         let how = if was_sent { NoAnswer::Reset } else { NoAnswer::Certain };
         self.service.handle_no_answer(now, now - wait.took, how, self.silence_limit());
-        self.handle_request(now, wait.unanswered(), true);
+        self.count(now, wait.unanswered(), true);
     }
 
     /// A request above the promised rate was refused. It is demand, and tells against nobody.
@@ -239,7 +253,7 @@ impl Meter {
         if passed > 0 {
             let (failed, limit) = (passed == targets.len(), self.silence_limit());
             self.service.handle_no_answer(now, now - wait.took, NoAnswer::Cancelled, limit);
-            self.handle_request(now, wait, failed);
+            self.count(now, wait, failed);
         }
     }
 
@@ -254,6 +268,7 @@ impl Meter {
         }
         report.windows.append(&mut self.closed);
         report.refused.append(&mut self.refused.1);
+        report.failed_answers.append(&mut self.failed_answers.1);
         let Some(job) = self.job else { return };
         report.jobs.push(job);
         if self.is_shaped {
@@ -287,8 +302,10 @@ impl Meter {
             let requests = self.window.take();
             self.closed.extend(self.job.map(|job| (middle, job, requests)));
         }
-        if let count @ 1.. = std::mem::take(&mut self.refused.0) {
-            self.refused.1.extend(self.job.map(|job| (middle, job, count)));
+        for (open, closed) in [&mut self.refused, &mut self.failed_answers] {
+            if let count @ 1.. = std::mem::take(open) {
+                closed.extend(self.job.map(|job| (middle, job, count)));
+            }
         }
     }
 

@@ -83,3 +83,25 @@ fn one_hang_among_many_answers_breaks_no_promise_whose_filter_names_a_span() {
     assert_eq!((tally.judged, tally.missed), (1000, 1));
     assert_eq!(report.calls.services[&JobId(1)].total().missed(0), 1);
 }
+
+#[test]
+fn only_failures_that_a_replica_answered_and_a_target_judged_are_failed_answers() {
+    let (took, mut meter) = (Duration::from_millis(10), Meter::new(Mono(0), false));
+    let targets = vec![Target { quantile: Quantile::P99, latency: took / 2 }];
+    meter.update(&Callee { job: Some(JobId(1)), targets, ..Callee::default() });
+    let (now, wait) =
+        (Mono(0) + took, |counting| Wait { counting, took, round_trip: Duration::ZERO });
+    for counting in [Counting::Request, Counting::Connection, Counting::Excluded, Counting::Unnamed]
+    {
+        [true, false]
+            .into_iter()
+            .for_each(|failed| meter.handle_request(now, wait(counting), failed));
+    }
+    meter.handle_failure(now, wait(Counting::Request), true);
+    meter.handle_abandoned(now, wait(Counting::Request));
+    meter.handle_cut(now, wait(Counting::Request));
+    let mut report = RouterReport { through: Mono(0) + 100 * took, ..RouterReport::default() };
+    meter.poll(&mut report);
+    let (at, job, requests) = &report.windows[0];
+    assert_eq!((requests.errors(), &report.failed_answers[..]), (6, &[(*at, *job, 1)][..]));
+}

@@ -59,6 +59,8 @@ pub struct Seen<'a> {
     pub requests: &'a Summary,
     /// Those that may have missed unseen, whether or not they are counted.
     pub unread: u64,
+    /// Of callers: the failed `requests` that a replica answered. The others may never have arrived.
+    pub failed_answers: u64,
     /// Counts among the `requests` that may be the fault of one calling host.
     pub disputed: &'a [Tally],
     /// The length of the period.
@@ -197,7 +199,8 @@ fn at_worst(target: Target, hosts: Seen, callers: Option<Seen>, may_count_more: 
         let called = callers.requests.tally_of_quantile(target);
         let unjudged = callers.requests.count().saturating_sub(called.judged);
         // The hosts' misses are the callers' too, but for the requests that only the hosts judged.
-        let arrived = called.judged - callers.requests.errors().min(called.missed);
+        let unanswered = callers.requests.errors().saturating_sub(callers.failed_answers);
+        let arrived = called.judged - unanswered.min(called.missed);
         let hosts_alone = served.judged.abs_diff(arrived).saturating_add(unjudged);
         missed = missed.max(called.missed.saturating_add(missed.min(hosts_alone)));
         let most = if may_count_more { counted.saturating_add(called.missed) } else { u64::MAX };

@@ -35,6 +35,8 @@ pub struct Series {
     spans: Option<Box<Summary>>,
     #[serde(default)]
     refused: u64,
+    #[serde(default)]
+    failed_answers: u64,
 }
 
 impl Series {
@@ -73,6 +75,11 @@ impl Series {
         self.refused = self.refused.saturating_add(count);
     }
 
+    /// Says of so many requests that failed at a proxy that a replica had answered them.
+    pub fn add_failed_answers(&mut self, count: u64) {
+        self.failed_answers = self.failed_answers.saturating_add(count);
+    }
+
     /// Adds to the spans alone, since their requests are counted otherwise.
     pub fn add_spans(&mut self, spans: &Summary) {
         if !spans.is_empty() {
@@ -89,6 +96,7 @@ impl Series {
         self.at_port = self.at_port.saturating_add(other.at_port);
         self.add_unread(other.unread);
         self.add_refused(other.refused);
+        self.add_failed_answers(other.failed_answers);
     }
 
     /// Gives the spans a summary of their own.
@@ -116,6 +124,11 @@ impl Series {
         self.refused
     }
 
+    /// How many of the requests that failed at proxies are known to have been answered by a replica.
+    pub fn failed_answers(&self) -> u64 {
+        self.failed_answers
+    }
+
     /// Each counted span once.
     pub fn spans(&self) -> &Summary {
         self.spans.as_deref().unwrap_or(&self.requests)
@@ -135,6 +148,7 @@ pub struct SeriesSum {
     unread: u64,
     spans: Option<Recorder>,
     refused: u64,
+    failed_answers: u64,
 }
 
 impl SeriesSum {
@@ -147,6 +161,7 @@ impl SeriesSum {
         self.at_port = self.at_port.saturating_add(series.at_port);
         self.unread = self.unread.saturating_add(series.unread);
         self.refused = self.refused.saturating_add(series.refused);
+        self.failed_answers = self.failed_answers.saturating_add(series.failed_answers);
     }
 
     /// Packs the sum.
@@ -158,6 +173,7 @@ impl SeriesSum {
             unread: self.unread,
             spans,
             refused: self.refused,
+            failed_answers: self.failed_answers,
         }
     }
 }
@@ -191,14 +207,14 @@ mod tests {
                     }
                     if kind != 1 { requests.merge(&some); }
                     if kind <= 1 { spans.merge(&some); }
-                    if kind == 3 { at_port += millis; series.add_unread(millis); }
+                    if kind == 3 { at_port += millis; series.add_unread(millis); series.add_failed_answers(millis); }
                 }
                 merged.merge(&series);
                 sum.add(&series);
             }
             prop_assert_eq!(&sum.series(), &merged);
             prop_assert_eq!((merged.requests(), merged.spans()), (&requests, &spans));
-            prop_assert_eq!((merged.at_port(), merged.unread()), (at_port, at_port));
+            prop_assert_eq!([merged.at_port(), merged.unread(), merged.failed_answers()], [at_port; 3]);
             let all_the_same = hosts.iter().flatten().all(|(kind, _)| *kind == 0);
             prop_assert_eq!(merged.spans.is_none(), all_the_same);
         }

@@ -265,7 +265,7 @@ impl<E: Errand> Drop for Pending<'_, E> {
         let now = clock::now();
         let wait = self.settle(now, Outcome::GivenUp);
         match self.errand.is_cut() {
-            true => self.service.meter.lock().handle_request(now, wait, true),
+            true => self.service.meter.lock().handle_cut(now, wait),
             false => self.service.meter.lock().handle_abandoned(now, wait),
         }
     }

@@ -281,7 +281,7 @@ impl Drop for Chosen {
             None => meter.handle_unanswered_end(now, ticket, wait(now.since(ticket.sent)), ending),
         }
         match self.request_took {
-            Some(took) if self.is_cut => meter.handle_request(now, wait(took), true),
+            Some(took) if self.is_cut => meter.handle_cut(now, wait(took)),
             Some(took) if is_abandoned => meter.handle_abandoned(now, wait(took)),
             Some(took) => meter.handle_request(now, wait(took), failed),
             None => {}

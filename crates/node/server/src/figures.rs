@@ -69,6 +69,7 @@ fn seen(recent: &Recent) -> Seen<'_> {
     Seen {
         requests: recent.series.requests(),
         unread: recent.series.unread(),
+        failed_answers: recent.series.failed_answers(),
         disputed: &[],
         seconds: RECENT_SECONDS,
         busy_seconds: recent.seconds,

@@ -154,6 +154,7 @@ impl Tally {
         let seen = Seen {
             requests,
             unread: sum.unknown + if loosest > tightest { self.overdue } else { 0 },
+            failed_answers: 0,
             disputed: &[],
             seconds: whole,
             busy_seconds: sum.busy,

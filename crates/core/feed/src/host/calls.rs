@@ -35,8 +35,8 @@ pub(super) struct Calls {
     cores: (f64, Mono),
     /// When a worker last came or went, and so when requests may last have gone uncounted.
     whole_from: Mono,
-    /// Each with the requests that were refused.
-    windows: VecDeque<(Mono, JobId, Summary, u64)>,
+    /// Each with the requests that were refused, and the failed answers.
+    windows: VecDeque<(Mono, JobId, Summary, [u64; 2])>,
     /// The seconds that are closed, with the jobs that they listed.
     unvouched: VecDeque<(u64, Vec<JobId>)>,
 }
@@ -56,9 +56,18 @@ impl Calls {
         self.jobs = report.jobs;
         self.jobs.sort_unstable();
         self.jobs.dedup();
-        self.windows.extend(report.windows.into_iter().map(|(at, job, all)| (at, job, all, 0)));
+        // They stay with their window, so that neither is counted without the other.
+        let mut failed_answers = BTreeMap::<_, u64>::new();
+        for (at, job, count) in report.failed_answers {
+            let sum = failed_answers.entry((at, job)).or_default();
+            *sum = sum.saturating_add(count);
+        }
+        self.windows.extend(report.windows.into_iter().map(|(at, job, all)| {
+            (at, job, all, [0, failed_answers.remove(&(at, job)).unwrap_or(0)])
+        }));
         let refused = report.refused.into_iter();
-        self.windows.extend(refused.map(|(at, job, count)| (at, job, Summary::default(), count)));
+        self.windows
+            .extend(refused.map(|(at, job, count)| (at, job, Summary::default(), [count, 0])));
         if let excess @ 1.. = self.windows.len().saturating_sub(MAX_WINDOWS) {
             self.windows.drain(..excess);
             self.whole_from = now;
@@ -95,10 +104,11 @@ impl Calls {
         let empty = |job: &JobId, second| JobWindow::empty(called(*job), second);
         let mut taken = Vec::new();
         let count = self.windows.len().min(WINDOWS_PER_DELTA + self.jobs.len());
-        for (middle, job, requests, refused) in self.windows.drain(..count) {
+        for (middle, job, requests, [refused, failed_answers]) in self.windows.drain(..count) {
             let series = &mut taken.push_mut(empty(&job, time.second(middle))).series;
             series.add_both(&requests);
             series.add_refused(refused);
+            series.add_failed_answers(failed_answers);
             // No target judges a TCP connection, but one that failed may have had a request to carry.
             let judged = requests.tallies().iter().map(|it| it.missed).min();
             series.add_unread(judged.map_or(0, |missed| requests.errors().saturating_sub(missed)));
@@ -193,6 +203,23 @@ mod tests {
         };
         assert_eq!([unread(&[target], None), unread(&[target], Some(false))], [1, 0]);
         assert_eq!(unread(&[], None), 0);
+    }
+
+    #[test]
+    fn failed_answers_go_up_with_their_window_or_not_at_all() {
+        let (mut calls, mut recorder) = (Calls::default(), Recorder::default());
+        recorder.record_many(Duration::ZERO, true, 9);
+        let windows = vec![(at(1), JobId(1), recorder.summary())];
+        let failed_answers = vec![(at(0), JobId(1), 2), (at(1), JobId(1), 7)];
+        calls.handle_report(
+            at(2),
+            1,
+            RouterReport { windows, failed_answers, ..RouterReport::default() },
+        );
+        let taken = calls.take(FleetTime::at(Mono(0), UnixMillis(0)), None);
+        let counts =
+            taken.iter().map(|it| (it.series.requests().errors(), it.series.failed_answers()));
+        assert_eq!(Vec::from_iter(counts), [(9, 7)]);
     }
 
     #[test]

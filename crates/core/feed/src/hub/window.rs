@@ -37,6 +37,9 @@ pub struct Window {
     /// Of a called job: the further requests that proxies refused as a surge.
     #[serde(default)]
     pub refused: u64,
+    /// Of a called job: the failed requests that a replica is known to have answered.
+    #[serde(default)]
+    pub failed_answers: u64,
 }
 
 impl Window {
@@ -69,6 +72,7 @@ impl Window {
             disputed,
             short,
             refused: cell.series.refused(),
+            failed_answers: cell.series.failed_answers(),
         }
     }
 }

@@ -96,8 +96,7 @@ impl Lone {
     fn draft_seal(&mut self) -> Draft {
         let promise = Promise { targets: vec![TARGET], rate: 200 };
         let second = self.second.saturating_add_signed(self.server_ahead);
-        self.sealer
-            .handle_services(second, self.service.iter().map(|name| (JOB, name, &promise)));
+        self.sealer.handle_services(second, self.service.iter().map(|name| (JOB, name, &promise)));
         let life = |host: &Host| Life { job: JOB, seconds: host.granted_for.clone() };
         let lives = self.hosts.iter().map(|host| (&host.name, vec![life(host); host.granted]));
         self.sealer.seal((self.now, second), lives).unwrap()

@@ -22,6 +22,7 @@ fn seen(requests: &Summary, seconds: u64, gap: u64) -> Seen<'_> {
     Seen {
         requests,
         unread: 0,
+        failed_answers: 0,
         disputed: &[],
         seconds,
         busy_seconds: measured,
@@ -96,6 +97,17 @@ fn misses_that_only_one_side_saw_add_up_and_those_that_both_saw_do_not() {
 }
 
 #[test]
+fn a_failure_that_a_replica_answered_counts_once_and_any_other_may_be_a_second_one() {
+    let both = requests(992, 0, 8);
+    let bounds = [8, 5, 0].map(|failed_answers| {
+        let callers = Seen { failed_answers, ..seen(&both, 10, 0) };
+        let bounds = Bounds::of(seen(&both, 10, 0), Some(callers), false).unwrap();
+        (bounds.most, bounds.kept())
+    });
+    assert_eq!(bounds, [(8, Some(true)), (11, None), (16, None)]);
+}
+
+#[test]
 fn a_disputed_caller_neither_breaks_a_promise_nor_lets_it_be_kept() {
     let (served, called, own) = (requests(900, 0, 0), requests(900, 0, 100), requests(0, 0, 100));
     let callers = Seen { disputed: own.tallies(), ..seen(&called, 10, 0) };
@@ -142,7 +154,7 @@ proptest! {
         let calm = std::iter::repeat_n((Fault::None, 0, 0), seconds.len() + 1);
         let seconds = Vec::from_iter(seconds.into_iter().chain(calm));
         let (mut served, mut called) = (Summary::default(), Summary::default());
-        let (mut truth, mut gaps) = (0, [0; 2]);
+        let (mut truth, mut gaps, mut failed_answers) = (0, [0; 2], 0);
         for &(fault, late, failed) in &seconds {
             let fare = |count: u64| (count * late / 4, count * failed / 4);
             let answers = |count: u64| {
@@ -158,12 +170,15 @@ proptest! {
             match fault {
                 Fault::DeadProxy => gaps[1] += 1,
                 Fault::FullProxy => called.merge(&requests(0, 0, routed)),
-                _ => called.merge(&answers(routed)),
+                _ => {
+                    called.merge(&answers(routed));
+                    failed_answers += answers(routed).errors();
+                }
             }
         }
         let length = seconds.len() as u64;
         let (hosts, callers) = (seen(&served, length, gaps[0]), seen(&called, length, gaps[1]));
-        let bounds = Bounds::of(hosts, Some(callers), false).unwrap();
+        let bounds = Bounds::of(hosts, Some(Seen { failed_answers, ..callers }), false).unwrap();
         prop_assert!((bounds.least..=bounds.most).contains(&truth), "{truth}: {bounds:?}");
         let is_kept = !Quantile::P99.is_over(truth, length * (direct + routed));
         prop_assert!(is_kept || bounds.kept() != Some(true), "{truth}: {bounds:?}");

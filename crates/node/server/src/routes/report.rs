@@ -152,6 +152,7 @@ fn seen(window: &Window) -> Seen<'_> {
     Seen {
         requests: &window.sketch,
         unread: window.unread,
+        failed_answers: window.failed_answers,
         disputed: &window.disputed,
         seconds: window.seconds,
         busy_seconds: window.verdicts.busy_seconds,
