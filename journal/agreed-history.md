@@ -34,7 +34,7 @@ Table formats such as Iceberg work the same way: immutable files, and a small ma
 | A power cut, or the loss of a minority | Receipts follow a majority's sync and the commit. A server that starts commits a *fence*, which voids drafts that counted on its old disk |
 | One host cannot fill another's hole | A second that a host has not reported is charged to that host, with the lives of its tasks in the ledger. Only its own report pays that debt |
 | Late spans and dead agents | A second is whole only if the same agent also closed the seconds before and after it. This replaces rosters, gaps and doubts |
-| Resends that merge | A host resends only what a receipt lacks, three deltas after it left. Silence is no reason, since one repeated delta spoils a merged bundle |
+| Resends that merge | A host resends only what a receipt lacks once a later delta is heard, or three later ones where relays may reorder them. Silence is no reason, since one repeated delta spoils a merged bundle |
 | Wrong clocks | Files only add up, and expire by the time that leaders have run. No bundle is refused for its date |
 | Bounded memory | The inbox and the outbox by bytes, a seal by 200,000 cells, and each host's books by fixed counts. Forgetting only lowers coverage |
 | A bounded disk | Seals wait while the files are over the limit and upkeep has work. The last few minutes of seconds and the present hour's minutes always stay |
@@ -130,18 +130,15 @@ A model that did not write the history read it and its changed tests, and then r
 | A step of the servers' clocks that no host hears, which halved the old history's coverage | Coverage returns to 1 |
 
 One changed test asked only that coverage be at most the share counted, which 0 would pass. It now asks for that share again, within rounding.
-The splits' tests keep the weaker form in mid-run, and end on exact windows. It took a coverage of 2/3 beside an agent's restart for sound, and a third reader showed that it is not: see the gaps below.
+The splits' tests kept the weaker form in mid-run, and ended on exact windows. It took a coverage of 2/3 beside an agent's restart for sound, and a third reader showed that it is not. [Both are put right](history-promises-restored.md).
 
 The simulator's history has ideal disks, and its ledger stays at version 1, so it keeps no ended lives.
 Two findings of the first fault run (seed 2) were never traced: 3,138 failed requests after `depot-power-loss`, and a hog with too few samples after `host-cut`.
 
 ### Known gaps
 
-- In an agent's last second and its successor's first, a task that the host has vouched for counts as measured and as missing. With k such tasks of n, coverage is n/(n+k) where it should be (n-k)/n.
-  A query cannot correct that, since a hole does not say whether its host closed the second. Holes need that mark.
 - Until the last server is upgraded, an upgraded one shows no latency in `status` or `/metrics`, refuses `/incidents`, and as leader sees no service in breach when it places batch work. The same holds for the last while a majority's disks are full. Floors work in both cases.
 - The import needs as much free room as `history.redb` takes, and waits for it. Seconds that the old history had charged to a silent host keep a low coverage when that host delivers them.
-- What was on its way through a relay that died arrives after about 5 s, where it took 2.
 - Time can still go back (group 8 of the known bugs). Repeated seconds add up and lose coverage, but nothing logs a high-water mark yet.
 - `/incidents`, `top` and `why` decode every job's files on each call. At 10,000 services they will need a cache.
 
