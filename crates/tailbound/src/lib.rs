@@ -28,7 +28,8 @@ use crate::{
 const AFTER_HELP: &str = "\
 Client commands find the cluster in TAILBOUND_ADDR (URLs, comma-separated), TAILBOUND_TOKEN and
 TAILBOUND_CACERT, or else use the running `dev` cluster. They exit with 0 when done, 1 when
-refused, 2 on bad input, 3 when the outcome is unknown and 4 when an awaited rollout or run fails.";
+refused, 2 on bad input, 3 when the outcome is unknown, 4 when an awaited rollout or run fails,
+and 5 when done but the output could not be written.";
 
 const LAB_HELP: &str = "\
 The benchmarks, fault runs and simulator are in `tailbound-lab`, which a checkout builds beside this

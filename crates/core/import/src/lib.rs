@@ -10,6 +10,7 @@ mod advice;
 mod compose;
 mod job;
 mod kubernetes;
+mod literals;
 mod render;
 mod secrets;
 mod tree;
@@ -120,6 +121,7 @@ pub fn import(
     }
     addresses::connect(&mut application);
     secrets::hide(&mut application);
+    literals::keep(&mut application);
     Ok(render::finish(application))
 }
 

@@ -117,7 +117,12 @@ pub(crate) fn hide(application: &mut Application) {
 }
 
 /// Keeps `value`, and returns what stands for it in the job's text.
-fn placeholder(application: &mut Application, job: &mut Job, stem: &str, value: &str) -> String {
+pub(crate) fn placeholder(
+    application: &mut Application,
+    job: &mut Job,
+    stem: &str,
+    value: &str,
+) -> String {
     let secret = application.secret(&format!("{}-{stem}", job.name), Some(value.into()));
     let known = job.secrets.iter().find(|(_, it)| **it == secret).map(|it| it.0.clone());
     let is_free = |it: &String| !job.env.contains_key(it) && !job.secrets.contains_key(it);

@@ -1,8 +1,10 @@
 //! Turns a file into YAML documents, with anchors and merge keys resolved.
 
-use std::path::Path;
+use std::{fmt, path::Path};
 
+use serde::de::{self, Deserialize, Deserializer, MapAccess, SeqAccess};
 use serde_json::Value;
+use serde_saphyr::{NonFiniteFloatPolicy, Spanned};
 
 use crate::{MAX_MANIFEST_BYTES, Surroundings};
 
@@ -46,9 +48,11 @@ pub(crate) fn read(path: &Path, around: &dyn Surroundings) -> Result<Vec<Value>,
         strict_booleans: true,
         leading_zero_numbers_as_strings: true,
         allow_numeric_underscores: false,
+        non_finite_float_policy: NonFiniteFloatPolicy::PassThrough,
         budget: serde_saphyr::budget! { max_documents: 100_000, enforce_alias_anchor_ratio: false },
     };
-    let documents: Result<Vec<Value>, _> = serde_saphyr::from_multiple_with_options(&text, options);
+    let documents = serde_saphyr::from_multiple_with_options(&text, options)
+        .map(|all| Vec::from_iter(all.into_iter().map(|it| as_written(it, &text))));
     documents.map_err(|error| match find(r"^[^#'\x22]*\{\{") {
         Some(line) => format!("{shown}: {error}; if line {line} is a template, render it first"),
         None => match find("\u{a0}") {
@@ -58,4 +62,87 @@ pub(crate) fn read(path: &Path, around: &dyn Surroundings) -> Result<Vec<Value>,
             None => format!("{shown}: {error}"),
         },
     })
+}
+
+/// A value whose parts know their places in the text.
+enum Parsed {
+    Exact(Value),
+    /// A number that may not print as it was written, such as `3.10`, a long id or the hash `12e3456`.
+    Rounded(String),
+    List(Vec<Spanned<Parsed>>),
+    Map(Vec<(String, Spanned<Parsed>)>),
+}
+
+fn as_written(node: Spanned<Parsed>, text: &str) -> Value {
+    match node.value {
+        Parsed::Exact(value) => value,
+        Parsed::Rounded(printed) => {
+            let span = node.defined.span();
+            let place = span.byte_offset().zip(span.byte_len());
+            let written = place.and_then(|(at, len)| text.get(at as usize..(at + len) as usize));
+            written.map_or(printed, Into::into).into()
+        }
+        Parsed::List(items) => items.into_iter().map(|it| as_written(it, text)).collect(),
+        Parsed::Map(all) => all.into_iter().map(|(key, it)| (key, as_written(it, text))).collect(),
+    }
+}
+
+impl<'de> Deserialize<'de> for Parsed {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Visitor)
+    }
+}
+
+struct Visitor;
+
+macro_rules! scalars {
+    ($($method:ident($kind:ty) => $make:expr;)*) => {$(
+        fn $method<E: de::Error>(self, value: $kind) -> Result<Parsed, E> {
+            Ok($make(value))
+        }
+    )*};
+}
+
+fn exact(value: impl Into<Value>) -> Parsed {
+    Parsed::Exact(value.into())
+}
+
+fn rounded(number: impl ToString) -> Parsed {
+    Parsed::Rounded(number.to_string())
+}
+
+impl<'de> de::Visitor<'de> for Visitor {
+    type Value = Parsed;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a value")
+    }
+
+    scalars! {
+        visit_bool(bool) => exact;
+        visit_str(&str) => exact;
+        visit_i64(i64) => exact;
+        visit_u64(u64) => exact;
+        visit_i128(i128) => rounded;
+        visit_u128(u128) => rounded;
+        visit_f64(f64) => rounded;
+    }
+
+    fn visit_unit<E: de::Error>(self) -> Result<Parsed, E> {
+        Ok(exact(()))
+    }
+
+    fn visit_none<E: de::Error>(self) -> Result<Parsed, E> {
+        Ok(exact(()))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Parsed, A::Error> {
+        let items = std::iter::from_fn(|| list.next_element().transpose());
+        items.collect::<Result<_, _>>().map(Parsed::List)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Parsed, A::Error> {
+        let entries = std::iter::from_fn(|| map.next_entry().transpose());
+        entries.collect::<Result<_, _>>().map(Parsed::Map)
+    }
 }

@@ -1,6 +1,8 @@
 //! The guard's tap, meter, controller and knobs for one service that another program runs, with no cluster.
 
-use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc, thread, time::Duration};
+use std::{
+    collections::BTreeMap, io, net::SocketAddr, path::PathBuf, sync::Arc, thread, time::Duration,
+};
 
 use tailbound_controller::{Controller, Guaranteed, Reading, ServiceReading, TICK, Unused, Use};
 use tailbound_isolation::{Isolation, Lent, Tap, TaskGroup};
@@ -26,6 +28,10 @@ pub struct Observed {
     pub records: Records,
     /// How many wait for an answer, and are late already.
     pub overdue: u64,
+    /// How many others wait, and may have missed or have been left by their clients.
+    pub unsure: u64,
+    /// How many their clients have left before the target. They are among the unknown records.
+    pub abandoned: u64,
     /// No packet has been missed since this.
     pub whole_since: Mono,
     /// What the service, and each best-effort job, has used.
@@ -64,17 +70,18 @@ pub struct Lone {
 }
 
 impl Lone {
-    /// Returns once every packet at the `ports` is being read.
+    /// Returns once every packet at the `ports` is being read. For `bound`, see [`Self::confine`].
     pub fn start(
         (lent, isolation): (Arc<Lent>, Isolation),
         spec: Guaranteed,
-        ports: &[u16],
+        (ports, bound): (&[u16], &[SocketAddr]),
         filter: &SpanFilter,
     ) -> io::Result<Self> {
         crate::control::raise_priority();
         let (timing, patterns) = (Timing::start()?, Arc::new(Patterns::new(filter)));
         let (service, task) = (isolation.task(Lent::SERVICE), Lent::SERVICE.task);
         timing.watch(&service, ports, Limits::of(&spec.targets), &patterns, false);
+        timing.confine(task, bound);
         timing.listens(task, ports);
         timing.publish(task, clock::now());
         loop {
@@ -109,6 +116,16 @@ impl Lone {
         };
         lone.measure(WINDOW, Some(WINDOW));
         Ok(lone)
+    }
+
+    /// Leaves out what comes to its ports at other addresses than these, if there are any.
+    pub fn confine(&self, bound: &[SocketAddr]) {
+        self.timing.confine(Lent::SERVICE.task, bound);
+    }
+
+    /// The filter's patterns that have matched no request.
+    pub fn unmatched(&self) -> impl Iterator<Item = &str> {
+        self.patterns.unmatched()
     }
 
     /// Waits until then, and meanwhile freezes each job whose slice of the tick ends.
@@ -191,8 +208,12 @@ impl Lone {
         let traffic = traffic.remove(&Lent::SERVICE.task).unwrap_or_else(unseen);
         let (overdue, whole_since) = (traffic.still_overdue, traffic.whole_since);
         self.meter.routes.learn(&self.patterns.routes);
-        let records = how(&mut self.meter, clocks, Some(traffic), &[]);
-        Observed { records, overdue, whole_since, ..Observed::default() }
+        let (unsure, abandoned) = (traffic.still_unsure, traffic.abandoned);
+        let mut records = how(&mut self.meter, clocks, Some(traffic), &[]);
+        if abandoned > 0 {
+            records.unknown.entry(clocks.fleet.as_secs()).or_default().unseen += abandoned;
+        }
+        Observed { records, overdue, unsure, abandoned, whole_since, ..Observed::default() }
     }
 
     /// What is costly to read is read once in each `round`, unless the controller needs it.

@@ -1,13 +1,16 @@
 //! The connections that the kernel has had at some ports, whichever way their packets came.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use rustix::net::netlink::SOCK_DIAG;
 
 use crate::{
     Result,
     netlink::{Netlink, attribute, u16_at, u32_at},
-    sockets::{INET_DIAG_INFO, MESSAGE_BYTES, far_end},
+    sockets::{INET_DIAG_INFO, MESSAGE_BYTES, far_end, near_address},
 };
 
 /// `SKNLGRP_INET_TCP_DESTROY` and `SKNLGRP_INET6_TCP_DESTROY`, as a mask.
@@ -20,6 +23,8 @@ pub struct Accepted {
     pub client: SocketAddr,
     /// Whether both ends have one address, as when a host calls itself.
     pub is_local: bool,
+    /// Its own address.
+    pub address: IpAddr,
     /// Its own port.
     pub port: u16,
     /// How many packets with data it has received.
@@ -38,6 +43,7 @@ impl Accepted {
         Some(Self {
             client: far_end(message)?,
             is_local: message.get(8..24)? == message.get(24..40)?,
+            address: near_address(message)?,
             port: u16::from_be(u16_at(message, 4)?),
             packets: u32_at(info, 152)?,
             sent: u32_at(info, 156)?,

@@ -58,7 +58,9 @@ pub use nat::{Ends, Nat, Redirect};
 pub use process::{started, with_descendants};
 pub use qdisc::{Qdisc, Qdiscs};
 pub use rustix::process::Signal;
-pub use sockets::{Call, Socket, SocketId, Sockets, ephemeral_ports, socket_inodes, tcp_sockets};
+pub use sockets::{
+    Call, Socket, SocketId, Sockets, ephemeral_ports, socket_inodes, takes, tcp_sockets,
+};
 pub use tap::{Bell, Packet, Stacked, Tap};
 pub use workers::WorkerCounter;
 pub use writes::{FileId, Writes};

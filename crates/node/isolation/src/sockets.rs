@@ -20,6 +20,7 @@ const INET_DIAG_BC_S_EQ: u8 = 11;
 const INET_DIAG_BC_CGROUP_COND: u8 = 13;
 pub(crate) const INET_DIAG_INFO: u16 = 2;
 const INET_DIAG_SKMEMINFO: u16 = 7;
+const INET_DIAG_SKV6ONLY: u16 = 11;
 const WITH_QUEUES: u8 = 1 << (INET_DIAG_INFO - 1) | 1 << (INET_DIAG_SKMEMINFO - 1);
 const ESTABLISHED: u32 = 1 << 1;
 const LISTEN: u32 = 1 << 10;
@@ -45,6 +46,10 @@ pub struct Socket {
     pub id: SocketId,
     /// Its own port.
     pub port: u16,
+    /// Its own address, which for a listener may be the unspecified one.
+    pub address: IpAddr,
+    /// Whether it is a listener of IPv6 that takes IPv4 too.
+    pub is_dual: bool,
     /// Its inode, or 0 while it waits to be accepted.
     pub inode: u32,
     /// Who opened it.
@@ -59,6 +64,20 @@ pub struct Socket {
     pub sending: bool,
     /// Bytes that the peer has acknowledged.
     pub sent: u64,
+}
+
+impl Socket {
+    /// Where it listens. An unspecified address stands for all of its own family.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        let (port, also) = (self.port, self.is_dual.then_some(IpAddr::from([0; 4])));
+        [self.address].into_iter().chain(also).map(move |it| SocketAddr::new(it, port))
+    }
+}
+
+/// Whether a connection to `called` suits a listener that is `bound` there, as [`Socket::addresses`] gives it.
+pub fn takes(bound: SocketAddr, called: SocketAddr) -> bool {
+    let is_any = bound.ip().is_unspecified() && bound.is_ipv4() == called.is_ipv4();
+    bound.port() == called.port() && (is_any || bound.ip() == called.ip())
 }
 
 /// A connection that this machine has opened.
@@ -273,12 +292,19 @@ fn call(message: &[u8]) -> Option<Call> {
 }
 
 pub(crate) fn far_end(message: &[u8]) -> Option<SocketAddr> {
-    let address = message.get(24..)?;
-    let address = match i32::from(message[0]) {
+    Some(SocketAddr::new(address_at(message, 24)?, u16::from_be(u16_at(message, 6)?)))
+}
+
+pub(crate) fn near_address(message: &[u8]) -> Option<IpAddr> {
+    address_at(message, 8)
+}
+
+fn address_at(message: &[u8], at: usize) -> Option<IpAddr> {
+    let address = message.get(at..)?;
+    Some(match i32::from(message[0]) {
         libc::AF_INET => IpAddr::from(*address.first_chunk::<4>()?),
         _ => IpAddr::from(*address.first_chunk::<16>()?).to_canonical(),
-    };
-    Some(SocketAddr::new(address, u16::from_be(u16_at(message, 6)?)))
+    })
 }
 
 fn parse(message: &[u8]) -> Option<Socket> {
@@ -288,7 +314,11 @@ fn parse(message: &[u8]) -> Option<Socket> {
     let in_qdisc = u32_at(attribute(attributes, INET_DIAG_SKMEMINFO)?, 8)?;
     let (since_sent, since_received) = (u32_at(info, 44)?, u32_at(info, 52)?);
     let (has_received, has_sent) = (u32_at(info, 152)? > 0, u32_at(info, 156)? > 0);
+    let address = near_address(message)?;
     Some(Socket {
+        address,
+        is_dual: address == IpAddr::from([0; 16])
+            && attribute(attributes, INET_DIAG_SKV6ONLY).is_none_or(|it| it.first() == Some(&0)),
         id: SocketId { family: message[0], id: *message[4..].first_chunk()? },
         port: u16::from_be(u16_at(message, 4)?),
         unread: u32_at(message, 56)?,

@@ -1,6 +1,7 @@
 //! Listing the service's processes and the jobs' again and again, on a thread of its own.
 
 use std::{
+    net::SocketAddr,
     sync::{Arc, mpsc},
     thread,
     time::Duration,
@@ -20,8 +21,8 @@ const THRIFT: u32 = 200;
 const LONGEST_REST: Duration = Duration::from_secs(10);
 
 pub(crate) enum Finding {
-    /// Whether anything listens on the ports.
-    Listens(bool),
+    /// Whether anything listens on the ports, and the addresses to which the count is confined.
+    Listens(bool, Vec<SocketAddr>),
     /// There is nothing left to watch, for this reason.
     Gone(String),
     /// It is not safe to go on.
@@ -50,7 +51,8 @@ pub(crate) fn run(mut service: Service, lent: &Arc<Lent>, findings: &mpsc::Sende
     loop {
         thread::sleep(rest);
         let cpu = clock::thread_cpu();
-        let listeners = sockets.as_mut().and_then(|it| it.listeners(&service.ports).ok());
+        let mut listeners = sockets.as_mut().and_then(|it| it.listeners(&service.ports).ok());
+        listeners.iter_mut().for_each(|it| service.claim(it));
         service.holders.retain(|it| it.is_alive());
         let is_open = listeners.as_ref().map(|it| !it.is_empty());
         if let Some(listeners) = listeners.filter(|it| !it.is_empty() && service.holders.is_empty())
@@ -69,7 +71,7 @@ pub(crate) fn run(mut service: Service, lent: &Arc<Lent>, findings: &mpsc::Sende
                 Some(Finding::Gone(format!("process {} has ended", named.pid)))
             }
             _ if is_deserted() => Some(Finding::Gone("the service's container has ended".into())),
-            _ => is_open.map(Finding::Listens),
+            _ => is_open.map(|is_open| Finding::Listens(is_open, service.bound.clone())),
         };
         if finding.is_some_and(|it| findings.send(it).is_err()) {
             return;

@@ -13,7 +13,7 @@ use tailbound_model::{JobId, Mono, Promise};
 use tailbound_transport::clock;
 use tailbound_wire::{Caveat, Doubt, Throttle};
 
-use crate::{Batch, Report, Subject, census::Finding, tally::Tally, warden::Warden};
+use crate::{Batch, Report, Subject, Verdict, census::Finding, tally::Tally, warden::Warden};
 
 /// Events that wait for a reader who has stopped reading.
 const MAX_EVENTS: usize = 100;
@@ -28,6 +28,8 @@ pub(crate) struct Control {
     jobs: BTreeMap<JobId, (Batch, f64)>,
     events: Vec<String>,
     listens: bool,
+    abandoned: u64,
+    exclude: Vec<String>,
     last_tick: Mono,
     /// When the idle time was last read, and the CPU seconds of batch work since.
     last_idle: Mono,
@@ -40,7 +42,7 @@ impl Control {
         lone: Lone,
         lent: &Arc<Lent>,
         subject: Subject,
-        promise: Promise,
+        (promise, exclude): (Promise, Vec<String>),
         cpus: usize,
     ) -> Self {
         let jobs = lent.jobs().map(|(key, cgroup, enforced)| {
@@ -65,6 +67,8 @@ impl Control {
             cpus,
             events: Vec::new(),
             listens: true,
+            abandoned: 0,
+            exclude,
             last_tick: began,
             last_idle: began,
             batch_cpu: 0.0,
@@ -85,7 +89,10 @@ impl Control {
             let ticks = (clock::now().since(began) + TICK).div_duration_f64(TICK).floor();
             self.lone.rest(began + TICK.mul_f64(ticks + 0.5));
             match findings.try_recv() {
-                Ok(Finding::Listens(listens)) => self.listens = listens,
+                Ok(Finding::Listens(listens, bound)) => {
+                    self.listens = listens;
+                    self.lone.confine(&bound);
+                }
                 Ok(Finding::Gone(reason)) => {
                     self.events.push(reason);
                     break;
@@ -114,6 +121,7 @@ impl Control {
         let seconds = now.since(before).as_secs_f64();
         self.tally.add_gap(before, seen.whole_since);
         self.tally.add(now, &seen.records, seen.overdue);
+        (self.tally.unsure, self.abandoned) = (seen.unsure, self.abandoned + seen.abandoned);
         let cpu = |job| seen.used.get(&job).map_or(0.0, |it| it.cpu);
         self.batch_cpu += self.jobs.keys().map(|&id| cpu(id) * seconds).sum::<f64>();
         if let Some(idle) = seen.idle {
@@ -169,14 +177,14 @@ impl Control {
             missed_over_rate: load.missed_over,
             routes: if is_final { self.tally.all_routes() } else { self.tally.recent_routes(now) },
             cpus: self.cpus,
-            notes: self.notes(&total),
+            notes: self.notes(&total, is_final),
             total,
             events: std::mem::take(&mut self.events),
             batch: self.jobs.values().map(|(job, _)| job.clone()).collect(),
         }
     }
 
-    fn notes(&mut self, total: &crate::Period) -> Vec<String> {
+    fn notes(&mut self, total: &crate::Period, is_final: bool) -> Vec<String> {
         let (doubt, caveats) = self.lone.review();
         let doubt = doubt.map(|doubt| match doubt {
             Doubt::Unread => UNREAD,
@@ -192,15 +200,31 @@ impl Control {
         });
         let is_unasked =
             total.requests + total.unknown == 0 && total.seconds >= QUIET.as_secs_f64();
+        let unmatched = Vec::from_iter(self.lone.unmatched());
+        let is_idle = |it: &&String| is_final && spellings(it).all(|it| unmatched.contains(&&*it));
+        let idle = self.exclude.iter().filter(is_idle);
+        let idle = idle.map(|it| format!("--exclude {it:?} matched no request"));
+        let is_left = total.verdict != Verdict::Kept && self.abandoned + self.tally.unsure > 0;
         let own = [
+            (is_left, ABANDONED),
             (!self.listens, CLOSED),
             (is_unasked, UNASKED),
             (total.unmeasured_seconds > 0, LOST),
             (self.lone.unapplied() > 0, REFUSED),
         ];
         let own = own.into_iter().filter_map(|(applies, text)| applies.then_some(text));
-        own.chain(doubt).map(String::from).chain(caveats).collect()
+        own.chain(doubt).map(String::from).chain(caveats).chain(idle).collect()
     }
+}
+
+/// The patterns that an `--exclude` may mean. A word with no slash before it may be a command or a path.
+pub(crate) fn spellings(pattern: &str) -> impl Iterator<Item = String> {
+    let pattern = pattern.trim();
+    let path = pattern.rsplit(' ').next().unwrap_or_default();
+    let method = &pattern[..pattern.len() - path.len()];
+    let rooted = (!pattern.contains(" /") && !pattern.starts_with('/') && !path.is_empty())
+        .then(|| format!("{method}/{path}"));
+    [pattern.into()].into_iter().chain(rooted)
 }
 
 /// After this long with no request, the user is told why there may be none.
@@ -208,6 +232,8 @@ const QUIET: Duration = Duration::from_secs(3);
 
 const CLOSED: &str =
     "nothing listens on its port now, so requests are refused, and count as failed";
+const ABANDONED: &str = "some clients seem to have left before the target had passed, with no answer, so \
+                         their requests are unknown: promise a time that is under their timeouts";
 const UNASKED: &str =
     "no request has come yet: send it some traffic over TCP. Unix sockets and UDP are not timed";
 const LOST: &str = "packets were lost before they could be read, so some requests went uncounted: \
@@ -219,3 +245,11 @@ const SHARED: &str = "its requests share connections that cannot be read, as wit
                       they may be later than shown: watch a port behind the end of TLS";
 const UNKNOWN: &str = "it could not be seen what became of more requests than the promise allows to \
                        miss: have its clients reconnect, so that connections are seen from their start";
+
+#[test]
+fn a_path_may_be_written_without_its_slash() {
+    let all = |pattern| Vec::from_iter(spellings(pattern)).join(", ");
+    assert_eq!(all("healthz"), "healthz, /healthz");
+    assert_eq!(all("GET events/*"), "GET events/*, GET /events/*");
+    assert_eq!(all(" GET /files/{a: .*}"), "GET /files/{a: .*}");
+}

@@ -22,6 +22,6 @@ mod warden;
 pub use metrics::render_metrics;
 pub use report::{Batch, Period, Report, Route, Subject, Tail, Verdict};
 pub use service::Choice;
-pub use session::{Config, Mistake, Watch};
+pub use session::{Config, Mistake, Watch, ignores_hangups};
 pub use tailbound_isolation::Undo;
 pub use warden::stand_guard;

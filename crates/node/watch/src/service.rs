@@ -1,9 +1,9 @@
 //! Finding the service that a user means by a port, a process or a cgroup.
 
-use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, fs, net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{anyhow, bail};
-use tailbound_isolation::{NamedCgroup, Socket, socket_inodes, started, with_descendants};
+use tailbound_isolation::{NamedCgroup, Socket, socket_inodes, started, takes, with_descendants};
 
 use crate::{
     Mistake, Subject,
@@ -61,6 +61,8 @@ impl Process {
 pub(crate) struct Service {
     pub namespace: Namespace,
     pub ports: Vec<u16>,
+    /// Where it has listened, if it was named by its processes. Other programs may have its ports elsewhere.
+    pub bound: Vec<SocketAddr>,
     /// The processes that hold its listeners, oldest first. There are none if they may not be inspected.
     pub holders: Vec<Process>,
     pub named: Option<Process>,
@@ -94,7 +96,7 @@ impl Service {
     fn with(namespace: Namespace, listeners: &[Socket]) -> Option<Self> {
         let ports = Vec::from_iter(BTreeSet::from_iter(listeners.iter().map(|it| it.port)));
         let holders = (!ports.is_empty()).then(|| holders(&namespace, listeners))?;
-        Some(Self { namespace, ports, holders, named: None, cgroup: None })
+        Some(Self { namespace, ports, bound: Vec::new(), holders, named: None, cgroup: None })
     }
 
     /// Its processes now. This one, and those that it has started, are none of them.
@@ -106,6 +108,19 @@ impl Service {
             with_descendants(vec![std::process::id()]).iter().for_each(|pid| _ = pids.remove(pid));
         }
         Vec::from_iter(pids)
+    }
+
+    /// Keeps those of the `listeners` at its ports that are its own, and notes where they are.
+    pub fn claim(&mut self, listeners: &mut Vec<Socket>) {
+        if !self.bound.is_empty() {
+            let is_known = |it: &Socket| it.addresses().all(|it| self.bound.contains(&it));
+            if !listeners.iter().all(is_known) {
+                let inodes = socket_inodes(&self.pids(), DESCRIPTORS);
+                listeners.retain(|it| is_known(it) || inodes.binary_search(&it.inode).is_ok());
+            }
+            let all = listeners.iter().flat_map(Socket::addresses).chain(self.bound.drain(..));
+            self.bound = Vec::from_iter(BTreeSet::from_iter(all));
+        }
     }
 
     pub fn subject(&self) -> Subject {
@@ -147,12 +162,24 @@ fn among(pids: &[u32], ports: &[u16], whom: &str) -> anyhow::Result<Service> {
     let mut found = Vec::new();
     for (namespace, pids) in namespaces {
         let (mut listeners, inodes) = (namespace.listeners()?, socket_inodes(&pids, DESCRIPTORS));
+        listeners.retain(|it| ports.is_empty() || ports.contains(&it.port));
+        let is_held = |it: &Socket| inodes.binary_search(&it.inode).is_ok();
         // In a pod, a port may be another container's.
         let is_meant = |it: &Socket| {
-            inodes.binary_search(&it.inode).is_ok() || !namespace.is_own() && !ports.is_empty()
+            let is_lent = !listeners.iter().any(|own| own.port == it.port && is_held(own));
+            is_held(it) || is_lent && !namespace.is_own() && !ports.is_empty()
         };
-        listeners.retain(|it| is_meant(it) && (ports.is_empty() || ports.contains(&it.port)));
-        found.extend(Service::with(namespace, &listeners));
+        let (own, others): (Vec<Socket>, Vec<_>) = listeners.iter().copied().partition(is_meant);
+        let bound = Vec::from_iter(own.iter().flat_map(Socket::addresses));
+        let mut others = others.iter().flat_map(Socket::addresses);
+        if let Some(shared) = others.find(|&other| bound.iter().any(|&own| takes(own, other))) {
+            bail!(Mistake(format!(
+                "{whom} shares {shared} with another process, and their requests cannot be told \
+                 apart. Give only --port {}, to watch both",
+                shared.port()
+            )));
+        }
+        found.extend(Service::with(namespace, &own).map(|it| Service { bound, ..it }));
     }
     only(found, || match ports.first() {
         Some(port) => format!(

@@ -18,7 +18,12 @@ use tailbound_isolation::{CpuSet, Isolation, Lent, NamedCgroup, Tap, Undo};
 use tailbound_model::{Promise, SpanFilter};
 use tailbound_transport::{clock, vital};
 
-use crate::{Choice, Report, Subject, census, control::Control, service::Service, warden::Warden};
+use crate::{
+    Choice, Report, Subject, census,
+    control::{Control, spellings},
+    service::Service,
+    warden::Warden,
+};
 
 /// Reports that may wait for their reader. Later ones are skipped, and the last has the totals.
 const MAX_REPORTS: usize = 16;
@@ -142,6 +147,16 @@ impl Watch {
     }
 }
 
+/// Whether this process was started with SIGHUP ignored.
+pub fn ignores_hangups() -> bool {
+    // SAFETY: with no new action it changes nothing, and writes only to `action`, for which zeros are valid.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, std::ptr::null(), &raw mut action);
+        action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
 fn as_root(error: tailbound_isolation::Error) -> anyhow::Error {
     match error.os_error() {
         Some(libc::EACCES | libc::EPERM | libc::EROFS) => anyhow::anyhow!(
@@ -196,10 +211,11 @@ fn begin(
         warmup: Duration::ZERO,
         promised: true,
     };
-    let filter = SpanFilter { exclude: config.exclude, ..SpanFilter::default() };
+    let exclude = config.exclude.iter().flat_map(|it| spellings(it)).collect();
+    let filter = SpanFilter { exclude, ..SpanFilter::default() };
     let groups = (lent.clone(), Isolation::lent(lent.clone(), cpus));
-    let lone = Lone::start(groups, spec, &service.ports, &filter)?;
-    let control = Control::new(lone, &lent, subject, config.promise, count);
+    let lone = Lone::start(groups, spec, (&service.ports, &service.bound), &filter)?;
+    let control = Control::new(lone, &lent, subject, (config.promise, config.exclude), count);
     let (found, findings) = mpsc::channel();
     vital::thread("census", move || census::run(service, &lent, &found))?;
     Ok((control, findings))

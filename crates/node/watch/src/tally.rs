@@ -64,6 +64,8 @@ pub(crate) struct Tally {
     whole_since: Mono,
     /// The requests that wait, and are late already.
     overdue: u64,
+    /// Those that wait, and may be late or have been left.
+    pub unsure: u64,
     book: RouteBook,
     routes: Routes,
 }
@@ -72,7 +74,17 @@ impl Tally {
     pub fn new(promise: Promise, began: Mono) -> Self {
         let (seconds, past, routes) = Default::default();
         let book = RouteBook::new(began);
-        Self { promise, began, seconds, past, whole_since: began, overdue: 0, book, routes }
+        Self {
+            promise,
+            began,
+            seconds,
+            past,
+            whole_since: began,
+            overdue: 0,
+            unsure: 0,
+            book,
+            routes,
+        }
     }
 
     fn second_of(&self, at: Mono) -> u64 {
@@ -150,6 +162,7 @@ impl Tally {
         let is_over = |target| (target <= tightest).then_some(true);
         (0..self.overdue).for_each(|_| waiting.record_by(tightest, false, is_over));
         sum.requests.merge(&waiting.take());
+        sum.unknown += self.unsure;
         let (requests, whole) = (&sum.requests, (seconds.ceil() as u64).max(1));
         let seen = Seen {
             requests,

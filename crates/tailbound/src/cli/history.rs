@@ -18,7 +18,10 @@ pub async fn run(session: &Session, job: &JobRef) -> Outcome {
     Ok(())
 }
 
-fn print(History { versions, .. }: History) {
+fn print(History { versions, job }: History) {
+    if versions.is_empty() {
+        return say(format!("No version has started yet. `tailbound why {job}` gives the reason."));
+    }
     const HEADINGS: &[&str] =
         &["VERSION", "TIME", "BY", "CAUSE", "STATE", "TASKS", "RESTORABLE", "CHANGES"];
     Table::new(HEADINGS, versions.iter().map(version_row)).print();

@@ -7,7 +7,10 @@ use std::{ffi::OsString, net::SocketAddr, path::PathBuf, time::Duration};
 use clap::ArgGroup;
 use tailbound_model::Promise;
 use tailbound_transport::daemon;
-use tailbound_watch::{Choice, Config, Mistake, Report, Undo, Verdict, Watch, render_metrics};
+use tailbound_watch::{
+    Choice, Config, Mistake, Report, Undo, Verdict, Watch, ignores_hangups, render_metrics,
+};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     failure::{Exit, Failure, Outcome},
@@ -54,7 +57,7 @@ pub struct Options {
     /// Wait for the service to listen, if it does not yet
     #[arg(long)]
     wait: bool,
-    /// End after this long [default: at Ctrl-C]
+    /// End after this long, with any --wait [default: at Ctrl-C]
     #[arg(long = "for", visible_alias = "duration", value_name = "TIME", value_parser = tailbound_jobfile::parse_duration)]
     length: Option<Duration>,
     /// Print one line of JSON each second, and one at the end
@@ -120,15 +123,28 @@ async fn until_found(service: &Choice) {
     }
 }
 
+/// A hang-up ends it too, unless that is ignored, as under `nohup`.
+fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    let stop = daemon::stop_signal()?;
+    let hangups = (!ignores_hangups()).then(|| signal(SignalKind::hangup())).transpose()?;
+    Ok(async move {
+        tokio::select! {
+            () = stop => {}
+            Some(()) = async { hangups?.recv().await } => {}
+        }
+    })
+}
+
 pub async fn run(options: Options) -> Outcome {
     daemon::raise_file_limit()?;
-    let mut stop = std::pin::pin!(daemon::stop_signal()?);
+    let mut stop = std::pin::pin!(stop_signal()?);
     let (latest, shown) = tokio::sync::watch::channel(None::<Report>);
     if let Some(address) = options.metrics {
         let render = move || shown.borrow().as_ref().map(render_metrics).unwrap_or_default();
         daemon::serve_metrics(address, render).await?;
     }
-    let Options { json, quiet, length, .. } = options;
+    let Options { json, quiet, .. } = options;
+    let mut length = options.length.unwrap_or(Duration::MAX);
     let mut live = Live::open().filter(|_| !json && !quiet && options.command.is_empty());
     let service = Choice { ports: options.port, pid: options.pid, cgroup: options.cgroup };
     if options.enforce {
@@ -136,10 +152,15 @@ pub async fn run(options: Options) -> Outcome {
         let _told_at_the_start = Undo::sweep(&options.state.state_dir);
     }
     if options.wait {
-        tokio::select! {
-            () = &mut stop => return Err(unknown("the service never listened")),
-            () = until_found(&service) => {}
+        let began = tokio::time::Instant::now();
+        let is_found = tokio::select! {
+            () = &mut stop => false,
+            found = tokio::time::timeout(length, until_found(&service)) => found.is_ok(),
+        };
+        if !is_found {
+            return Err(unknown("the service never listened"));
         }
+        length = length.saturating_sub(began.elapsed());
     }
     let mut watch = Watch::start(Config {
         service,
@@ -156,7 +177,7 @@ pub async fn run(options: Options) -> Outcome {
     let mut end = std::pin::pin!(async {
         tokio::select! {
             () = stop => {}
-            () = tokio::time::sleep(length.unwrap_or(Duration::MAX)) => {}
+            () = tokio::time::sleep(length) => {}
         }
     });
     let mut screen = view::Screen::default();

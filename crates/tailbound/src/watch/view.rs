@@ -114,7 +114,7 @@ pub fn why_unknown(total: &Period) -> &'static str {
     if total.unmeasured_seconds > 0 {
         "packets were lost, so too many requests may have missed unseen"
     } else if total.unknown > 0 {
-        "too many requests could not be read, and may have missed unseen"
+        "too many requests could not be read or were abandoned, and may have missed unseen"
     } else {
         "no request was seen"
     }

@@ -61,7 +61,7 @@ async fn a_forecast_counts_hosts_and_changes_nothing() {
         ("forecast --traffic pay/till=900rps", "has no promise"),
         ("forecast --traffic 2x --traffic 3x", "only one change"),
         ("forecast --lose zone=moon", "no host matches `zone=moon`"),
-        ("forecast --remove 5", "no host would be left"),
+        ("forecast --remove 5", "remove: no host would be left to go by; remove fewer"),
     ] {
         run(line).exits(2).says(cause);
     }
@@ -73,6 +73,19 @@ async fn a_forecast_counts_hosts_and_changes_nothing() {
     assert_eq!((&own["services"][0]["times"], &own["hosts_needed"]), (&json!(1.1), &json!(4)));
     let foreign = run_with(&cluster, &token, "forecast --traffic ads/banner=2x");
     assert_ne!(foreign.says("this token is for the team pay").code, 0);
+}
+
+#[tokio::test]
+async fn a_service_that_waits_to_start_needs_no_host_and_can_be_asked_about() {
+    let cluster = hollow_cluster(1, 3).await;
+    let run = |line: &str| cli::run(cluster.command(), line, "");
+    let job = "name = 'web'\ncommand = ['x']\nreplicas = 1\nafter = ['migrate']";
+    cluster.client().apply(&common::job(&cluster, job), None).await.unwrap();
+    run("forecast").exits(0).says("the services need 0 hosts");
+    run("status web").exits(0).says("pending").says("waits for migrate");
+    run("why web").exits(0).says("waits for migrate");
+    run("history web").exits(0).says("No version has started yet");
+    run("status other").exits(2);
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ pub(super) struct Reader<'a> {
 pub(super) fn expand(job: &Job, text: &str) -> String {
     let fill = |found: &regex_lite::Captures| match found.get(1).map(|it| it.as_str()) {
         None => "$".to_owned(),
-        Some("PORT") if job.env.contains_key("PORT") => "${PORT}".into(),
+        Some("PORT") if job.env.contains_key("PORT") => crate::literals::HOSTS_PORT.into(),
         Some(name) if job.secrets.contains_key(name) => {
             format!("${{{}}}", tailbound_jobfile::secret_variable(name))
         }

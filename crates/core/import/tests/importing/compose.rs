@@ -268,3 +268,37 @@ fn a_folder_that_may_be_written_to_gets_a_volume_or_a_point_to_fix() {
     assert_eq!(with("data/dump.rdb", ""), (false, 1));
     assert_eq!(with("data/dump.rdb", ":z,ro"), (false, 0));
 }
+
+#[test]
+fn text_that_a_host_would_fill_in_stays_text() {
+    let imported = import(
+        r#"
+services:
+  a:
+    image: a
+    environment: {LISTEN: ":$${PORT}", ROOT: "$${VOLUME_ROOT}", OTHER: "$${ELSE}"}
+    command: [sh, -ec, "PORT=81; serve $${PORT}; envsubst '$${PORT}'", "$${PORT}"]
+"#,
+    );
+    let (a, dollar) = (job(&imported, "a"), "${secret.SECRET_1}");
+    assert_eq!(imported.secrets[a["secrets"]["SECRET_1"].as_str().unwrap()].as_deref(), Some("$"));
+    let texts = json!([a["env"], a["args"]]).to_string();
+    assert!(!texts.contains("${PORT}") && !texts.contains("${VOLUME_ROOT}"), "{texts}");
+    let expected = json!([
+        {"LISTEN": ":${PORT}", "ROOT": "${VOLUME_ROOT}", "OTHER": "${ELSE}"},
+        ["sh", "-ec", "PORT=81; serve ${PORT-}; envsubst '${PORT}'", "${PORT}"],
+    ]);
+    assert_eq!(texts.replace(dollar, "$"), expected.to_string());
+}
+
+#[test]
+fn a_number_reaches_the_program_as_it_was_written() {
+    let long = "1234567890".repeat(3);
+    for number in [&long, &format!("-{long}"), &long.repeat(2), "3.10", "12e34", "12e3456", "7"] {
+        let imported = import(&format!(
+            "x-é: &n {number}\nx-b: &b {{M: {number}}}\nservices:\n  a:\n    image: a\n    \
+             environment:\n      <<: *b\n      A: *n\n      N: {number} # so\n"
+        ));
+        assert_eq!(job(&imported, "a")["env"], json!({"A": number, "M": number, "N": number}));
+    }
+}

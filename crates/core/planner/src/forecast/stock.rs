@@ -69,10 +69,11 @@ impl<'a> Stock<'a> {
         if left.is_empty() {
             return Err(Unanswered::NoHosts);
         }
+        let fewest = if services(ledger).next().is_some() { FEWEST } else { 0 };
         Ok(Self {
             ledger,
             gone: lost.iter().chain(&removed).map(|host| host.id).collect(),
-            pinned: pinned.len().max(FEWEST).min(left.len()),
+            pinned: pinned.len().max(fewest).min(left.len()),
             left: left.iter().map(|host| host.id).collect(),
             pools: Vec::new(),
             positions: BTreeMap::new(),

@@ -99,8 +99,10 @@ impl Doubts {
         kinds.hidden += f64::from(is_shared || is_unreadable && exchange.unfiltered);
         kinds.late += f64::from(is_late);
         kinds.nagle += f64::from(is_late && exchange.nagle);
-        kinds.polls +=
-            f64::from(is_late && exchange.outcome != Outcome::Failed && exchange.took >= POLL);
+        // A wait to be accepted, as at a full backlog, is none of a handler's doing.
+        let held = exchange.took.min(exchange.answered.since(exchange.opened));
+        let is_held = held >= POLL && !exchange.in_handshake;
+        kinds.polls += f64::from(is_late && exchange.outcome != Outcome::Failed && is_held);
     }
 
     /// Takes a tick's records, which are `by_spans` or not.

@@ -157,7 +157,7 @@ impl Ask {
         let Exchange { outcome, sight, .. } = self.record;
         let is_open = self.may_be_bad || outcome == Outcome::Unanswered || sight == Sight::Shared;
         let longest = if is_open { Duration::MAX } else { self.longest(at) };
-        Exchange { answered: at, took, longest, ..self.record }
+        Exchange { answered: at, took, longest, in_handshake: self.prelude, ..self.record }
     }
 
     /// The most that the service may have taken, if it ended `at` that time.

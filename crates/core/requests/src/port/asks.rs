@@ -211,6 +211,7 @@ impl Talk<'_> {
             return self.count_unknown(1);
         }
         let is_good = is_answered && ending.took <= self.port.tightest;
+        self.port.traffic.abandoned += u64::from(ending.outcome == Outcome::Left && !ask.is_hedge);
         if ask.is_hedge && !is_good && ending.outcome != Outcome::Failed {
             ending.outcome = Outcome::Left;
         } else if ask.may_be_excluded && !is_good && ending.outcome != Outcome::Left {

@@ -147,7 +147,12 @@ impl Talk<'_> {
             match (had_left, is_late, self.port.half_closers.lead(self.asks.closed)) {
                 (false, ..) | (true, true, Some(1..)) => self.port.emit(exchange),
                 (true, true, lead) if lead.is_some() || is_open => self.port.traffic.unknown += 1,
-                _ => self.port.emit(Exchange { outcome: Outcome::Left, ..exchange }),
+                _ if exchange.outcome == Outcome::Left => self.port.emit(exchange),
+                _ => {
+                    let is_good = !is_late && exchange.outcome == Outcome::Answered;
+                    self.port.traffic.abandoned += u64::from(!is_good);
+                    self.port.emit(Exchange { outcome: Outcome::Left, ..exchange });
+                }
             }
             self.port.half_closers.note(self.asks.closed, had_left, is_late);
         }
@@ -266,11 +271,15 @@ impl Talk<'_> {
             ask.record.told = ending.took;
             self.port.alert(ending);
         }
-        if !is_old || ask.stage != Stage::Waiting {
+        if ask.stage != Stage::Waiting {
             return;
         }
-        if !is_sure || ending.took <= limit {
+        if !is_old {
+            let may_miss = ask.left || !ask.prelude && ending.took > self.port.tightest;
+            self.port.traffic.still_unsure += u64::from(may_miss && ask.record.told.is_zero());
+        } else if !is_sure || ending.took <= limit {
             self.port.traffic.unknown += u64::from(ask.is_uncounted());
+            self.port.traffic.abandoned += u64::from(ask.prelude && ask.left);
             ask.stage = Stage::Counted;
         } else if ask.replied.is_some_and(|replied| now.since(replied) < patience / 2) {
             // A reply that still flows is only late.

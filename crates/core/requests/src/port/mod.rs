@@ -104,6 +104,8 @@ pub struct Exchange {
     pub nagle: bool,
     /// Whether its connection had been answered quickly many times before, as a pool's is.
     pub regular: bool,
+    /// Whether it ended in its connection's handshake, before the service could have had it.
+    pub in_handshake: bool,
     /// Its age when it was last told of as overdue, or zero.
     pub told: Duration,
     /// What it asked for.
@@ -117,6 +119,8 @@ pub struct Traffic {
     pub exchanges: Vec<Exchange>,
     /// How many more there were, of which it could not be seen whether they were good, late or failed.
     pub unknown: u64,
+    /// How many had their clients leave within the target, and were not seen to get a good answer in time.
+    pub abandoned: u64,
     /// How many that were given as good have since failed, as a stream can.
     pub belated_failures: u64,
     /// How many unreadable replies went on after they were taken to be over, and so may have been late.
@@ -139,6 +143,8 @@ pub struct Traffic {
     pub open: u64,
     /// How many have been told of as overdue and still wait, if only to be accepted.
     pub still_overdue: u64,
+    /// How many others wait, though their clients may have left or a target has passed.
+    pub still_unsure: u64,
     /// How many connections waited for an answer at that moment.
     pub served: usize,
     /// The client's and the service's end of those that come from this machine.

@@ -1,9 +1,11 @@
 //! Requests that end otherwise than with an answer, and packets that come otherwise than once and in order.
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tailbound_requests::{CHECK_HOP_LIMIT, Segment};
+use tailbound_model::{Measure, Quantile, Target};
+use tailbound_requests::{CHECK_HOP_LIMIT, Meter, Segment};
+use tailbound_wire::Caveat;
 
-use crate::wire::{ACK, FIN, RST, SYN, Wire};
+use crate::wire::{ACK, FIN, LIMIT, MS, RST, START, SYN, Wire};
 
 pub const GET: &str = "GET / HTTP/1.1\r\n\r\n";
 pub const OK: &str = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
@@ -56,6 +58,55 @@ fn a_client_that_leaves_counts_only_after_the_target() {
     assert_eq!(Wire::open().ask(0, GET).flag(80, false, FIN).reply(500, OK).requests(900), "80?");
     assert_eq!(Wire::open().ask(0, GET).flag(20, false, RST).requests(900), "");
     assert_eq!(Wire::open().ask(0, GET).flag(0, false, FIN).reply(70, OK).requests(900), "70");
+}
+
+#[test]
+fn a_request_that_its_client_left_is_told_of_once_unless_its_answer_was_in_time() {
+    let left = |flag| {
+        let mut wire = Wire::open();
+        wire.ask(0, GET).flag(20, false, flag);
+        wire
+    };
+    let told = |wire: &mut Wire, at| {
+        let traffic = wire.take(at);
+        [traffic.abandoned, traffic.still_unsure, traffic.unknown]
+    };
+    assert_eq!(told(&mut left(RST), 900), [1, 0, 0]);
+    assert_eq!(told(left(FIN).flag(21, true, FIN), 900), [1, 0, 0]);
+    for (answered, abandoned) in [(30, 0), (300, 1)] {
+        let mut wire = left(FIN);
+        wire.reply(answered, OK).flag(answered, false, RST);
+        assert_eq!(told(&mut wire, 900), [abandoned, 0, 0]);
+    }
+    let mut hung = left(FIN);
+    let ticks = [30, 900, 10_100, 10_200].map(|at| told(&mut hung, at));
+    assert_eq!(ticks, [[0, 1, 0], [0, 1, 0], [0, 0, 1], [0, 0, 0]]);
+    // A probe that only connects has asked nothing.
+    assert_eq!(told(Wire::open().flag(1, false, FIN).flag(2, false, RST), 900), [0, 0, 0]);
+}
+
+#[test]
+fn a_wait_at_a_full_backlog_is_not_taken_for_a_long_poll() {
+    let caveats = |slow: fn(&mut Wire, u32)| {
+        let mut wire = Wire::open();
+        (0..50).for_each(|at| _ = wire.ask(at, GET).reply(at, OK));
+        for at in [100, 2000, 4000] {
+            wire.client_port += 1;
+            slow(wire.flag(at, false, SYN), at);
+        }
+        let target = Target { quantile: Quantile::P99, latency: LIMIT };
+        let (mut meter, now) = (Meter::new(&[target], Measure::Requests), START + 15_000 * MS);
+        meter.settle(crate::meter::clocks(now), Some(wire.take(15_000)), &[]);
+        meter.review(now).1
+    };
+    let polls = caveats(|it, at| _ = it.flag(at, true, SYN).ask(at, GET).reply(at + 1100, OK));
+    assert_eq!(polls, [Caveat::LongPolls]);
+    assert_eq!(caveats(|_never_accepted, _| {}), []);
+    let accepted_late = |wire: &mut Wire, at| {
+        let at = at + 1100;
+        wire.flag(at, false, SYN).flag(at, true, SYN).ask(at, GET).reply(at + 1, OK);
+    };
+    assert_eq!(caveats(accepted_late), []);
 }
 
 #[test]

@@ -96,13 +96,14 @@ impl State {
     /// Counts so many `packets` as unknown requests, and says so, if the tap has not seen a `connection`
     /// that `received` data while it was watching.
     fn miss_if_unseen(&mut self, connection: Accepted, received: Mono, packets: u32) -> bool {
-        let Accepted { client, port, .. } = connection;
+        let Accepted { client, address, port, .. } = connection;
         let place = self.owners.partition_point(|it| (it.0, it.1) < (port, NEVER));
         let owner = self.owners.get(place).filter(|it| it.0 == port && connection.packets > 0);
         let Some(watch) = owner.and_then(|owner| self.tasks.get_mut(&owner.2)) else {
             return false;
         };
         let is_unseen = watch.listening.contains(&port)
+            && watch.is_at(SocketAddr::new(address, port))
             && !watch.inner.knows(client, port)
             && watch.connections.has_missed(client, port, received);
         if is_unseen {

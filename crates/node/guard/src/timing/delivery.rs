@@ -75,6 +75,7 @@ impl DeliveryMeter {
 fn loss_is_counted_by_client_and_only_while_it_lasts() {
     const OWN: u8 = 3;
     let connection = |client: u8, sent, resent| Accepted {
+        address: [10, 0, 0, 200].into(),
         client: ([10, 0, 0, client], 5000).into(),
         is_local: client == OWN,
         port: 80,

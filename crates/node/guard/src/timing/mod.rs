@@ -12,13 +12,14 @@ mod tests;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     thread,
     time::Duration,
 };
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tailbound_isolation::{Nat, Receivers, Sockets, Stacked, Tap, TaskGroup};
+use tailbound_isolation::{Nat, Receivers, Sockets, Stacked, Tap, TaskGroup, takes};
 use tailbound_model::{Mono, TaskId};
 use tailbound_requests::{Legacy, Limits, Patterns, Ports, Segment, Traffic};
 use tailbound_transport::{clock, vital};
@@ -66,6 +67,10 @@ struct Watch {
     ports: Vec<u16>,
     /// Those on which something has been seen to listen.
     listening: Vec<u16>,
+    /// Where it listens, unless these ports are its own at every address.
+    bound: Vec<SocketAddr>,
+    /// The other addresses at which those ports have been called.
+    elsewhere: BTreeSet<IpAddr>,
     /// When the task ended. Later packets are not its own.
     until: Mono,
     /// Whether it may have taken requests before it was watched.
@@ -87,6 +92,8 @@ impl Watch {
         Self {
             ports: Vec::new(),
             listening: Vec::new(),
+            bound: Vec::new(),
+            elsewhere: BTreeSet::new(),
             until: NEVER,
             is_adopted: !is_new,
             asked: None,
@@ -96,9 +103,20 @@ impl Watch {
         }
     }
 
+    fn is_at(&self, called: SocketAddr) -> bool {
+        self.bound.is_empty() || self.bound.iter().any(|&bound| takes(bound, called))
+    }
+
     /// The kernel may lend a port on which nothing listens to any program's outgoing connection.
     fn follow(&mut self, at: Mono, segment: &mut Segment<'_>, sockets: &mut Option<Sockets>) {
-        let port = segment.service.port();
+        let (address, port) = (segment.service.ip(), segment.service.port());
+        if !self.is_at(segment.service) {
+            // A reply from an address at which no request was seen is its own, translated.
+            self.elsewhere.extend((!segment.outgoing).then_some(address));
+            if self.elsewhere.contains(&address) {
+                return;
+            }
+        }
         let is_listening = self.listening.contains(&port);
         if !is_listening && segment.is_acceptance() {
             self.listening.push(port);
@@ -323,6 +341,13 @@ impl Timing {
         if let Some(Watch { listening, .. }) = self.0.state.lock().tasks.get_mut(&task) {
             listening.retain(|port| !ports.contains(port));
             listening.extend(ports);
+        }
+    }
+
+    /// Leaves out what comes to a task's ports at other addresses than these, if there are any.
+    pub fn confine(&self, task: TaskId, bound: &[SocketAddr]) {
+        if let Some(watch) = self.0.state.lock().tasks.get_mut(&task) {
+            watch.bound = bound.into();
         }
     }
 

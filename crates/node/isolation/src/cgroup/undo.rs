@@ -126,9 +126,15 @@ impl Undo {
     pub fn begin(root: &Path, claimed: Vec<PathBuf>) -> Result<Self> {
         let _turn = take_turn(root)?;
         let (_, alive) = sweep(root)?;
-        let mut taken = alive.iter().flat_map(|record| &record.claimed);
-        if let Some(dir) = taken.find(|dir| claimed.contains(dir)) {
-            let cause = "another `tailbound watch` limits it. Stop that one first";
+        let mut taken = alive.iter().flat_map(|record| record.claimed.iter().chain(&record.made));
+        let overlap = |other: &PathBuf| {
+            let dir =
+                claimed.iter().find(|dir| dir.starts_with(other) || other.starts_with(dir))?;
+            Some((dir, other.clone()))
+        };
+        if let Some((dir, other)) = taken.find_map(overlap) {
+            let other = if other == *dir { "it".into() } else { other.display().to_string() };
+            let cause = format!("another `tailbound watch` limits {other}. Stop that one first");
             return Err(Error::other(format!("limit {}", dir.display()), cause));
         }
         let free = (1..).map(|number: u64| root.join(number.to_string())).find(|it| !it.exists());
@@ -262,6 +268,19 @@ mod tests {
     fn set(undo: &Undo, file: &Path, value: &str) {
         let restore = || Ok(vec![(file.to_owned(), read(file)?)]);
         undo.change(file, restore, || write(file, value)).unwrap();
+    }
+
+    #[test]
+    fn no_cgroup_above_or_beneath_one_that_is_limited_can_be_claimed() {
+        let dir = tempfile::tempdir().unwrap();
+        let begin = |name: &str| Undo::begin(&dir.path().join("root"), vec![dir.path().join(name)]);
+        let first = begin("slice/batch").unwrap();
+        first.make(&dir.path().join("command")).unwrap();
+        for name in ["slice/batch", "slice/batch/pod", "slice", "command"] {
+            let refusal = begin(name).unwrap_err().to_string();
+            assert!(refusal.contains("another `tailbound watch`"), "{refusal}");
+        }
+        begin("slice/batch2").unwrap();
     }
 
     #[test]

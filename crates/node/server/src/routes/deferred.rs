@@ -34,6 +34,14 @@ pub fn mark(ledger: &Ledger, name: &JobKey) -> Option<api::Mark> {
     Some(api::Mark { label: label.into(), reason: format!("its new version {text}") })
 }
 
+/// The version that a service waits to start, if it has had no other.
+pub fn first<'a>(ledger: &'a Ledger, name: &JobKey) -> Option<&'a JobSpec> {
+    match &ledger.deferred(name)?.state {
+        DeferredState::Waiting(spec, _) if ledger.job_named(name.as_str()).is_none() => Some(spec),
+        _ => None,
+    }
+}
+
 /// The summary of a service that has nothing but a version that waits.
 pub fn summary(ledger: &Ledger, spec: &JobSpec) -> api::JobSummary {
     api::JobSummary {

@@ -70,6 +70,29 @@ pub async fn read(
     let after = TaskId(paging::after(query.page.as_deref())?.unwrap_or(0));
     aside(move || {
         let ledger = with_record(ledger, &name);
+        if let Some(spec) = super::deferred::first(&ledger, &name) {
+            let body = Job {
+                summary: super::deferred::summary(&ledger, spec),
+                promise_reason: None,
+                unheard: false,
+                measured: None,
+                refusal: None,
+                promotion: None,
+                notes: Vec::new(),
+                waits_for: Vec::new(),
+                calls: Vec::new(),
+                spec: tailbound_jobfile::to_json(spec),
+                rollout: None,
+                ended: None,
+                runs: Vec::new(),
+                earlier_runs: Vec::new(),
+                failed_indexes: Default::default(),
+                hosts: Vec::new(),
+                tasks: Vec::new(),
+                next: None,
+            };
+            return Ok(([(header::ETAG, "\"0\"")], Json(body)).into_response());
+        }
         let job = find_job(&ledger, &name)?;
         let first = job.run.first_task.filter(|_| query.current_run == Some(true));
         let after = first.map_or(after, |first| after.max(TaskId(first.0 - 1)));

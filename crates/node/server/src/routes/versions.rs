@@ -17,7 +17,11 @@ pub async fn history(
 ) -> ApiResult<Response> {
     json_aside(move || {
         let ledger = with_record(ledger, &name);
-        Ok(api::History { versions: versions(&ledger, find_job(&ledger, &name)?), job: name })
+        let versions = match super::deferred::first(&ledger, &name) {
+            Some(_) => Vec::new(),
+            None => versions(&ledger, find_job(&ledger, &name)?),
+        };
+        Ok(api::History { versions, job: name })
     })
     .await
 }

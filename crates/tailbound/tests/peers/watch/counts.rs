@@ -157,6 +157,75 @@ async fn what_cannot_be_read_or_never_answers_is_not_called_kept() {
     assert_eq!(figures(&watch.stop(4).await), json!(["missed", 1, 0, 0]));
 }
 
+/// Asks for `path` at `called`, and has the `listener` answer with `status`.
+fn exchange(listener: &TcpListener, called: (&str, u16), path: &str, status: u16) {
+    let request = format!("GET {path} HTTP/1.1\r\n\r\n");
+    let reply = format!("HTTP/1.1 {status} So\r\nContent-Length: 0\r\n\r\n");
+    let (mut client, mut server) =
+        (TcpStream::connect(called).unwrap(), listener.accept().unwrap().0);
+    client.write_all(request.as_bytes()).unwrap();
+    server.read_exact(&mut request.into_bytes()).unwrap();
+    server.write_all(reply.as_bytes()).unwrap();
+    client.read_exact(&mut reply.into_bytes()).unwrap();
+}
+
+#[tokio::test]
+async fn a_hung_service_whose_clients_give_up_early_is_not_called_kept() {
+    let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let called = ("127.0.0.1", listener.local_addr().unwrap().port());
+    let watch = Watching::start(LOOSE, dir.path(), &["--port", &called.1.to_string()]).await;
+    (0..20).for_each(|_| exchange(&listener, called, "/", 200));
+    for _ in 0..6 {
+        TcpStream::connect(called).unwrap().write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+    }
+    // The service drops half of them, and never looks at the rest.
+    for _ in 0..3 {
+        listener.accept().unwrap().0.read_to_end(&mut Vec::new()).unwrap();
+    }
+    let last = watch.stop(3).await;
+    assert_eq!(figures(&last), json!(["unknown", 20, 0, 6]));
+    assert!(last["notes"].to_string().contains("under their timeouts"), "{last}");
+}
+
+#[tokio::test]
+async fn a_process_is_not_charged_for_its_port_at_another_address() {
+    let (dir, (_held, port)) = (tempfile::tempdir().unwrap(), free_port());
+    let [own, other] = ["127.0.0.2", "127.0.0.3"].map(|it| TcpListener::bind((it, port)).unwrap());
+    let held = std::os::fd::OwnedFd::from(own.try_clone().unwrap());
+    let holder = Running::start(Command::new("sleep").arg("600").stdout(held));
+    let pid = holder.0.id().to_string();
+    let flags = ["--pid", &pid, "--exclude", "healthz", "--exclude", "/helth"];
+    let watch = Watching::start(LOOSE, dir.path(), &flags).await;
+    for _ in 0..10 {
+        exchange(&own, ("127.0.0.2", port), "/", 200);
+        exchange(&own, ("127.0.0.2", port), "/healthz", 500);
+        exchange(&other, ("127.0.0.3", port), "/", 500);
+    }
+    watch
+        .until("the closed connections to be known", |it| {
+            it["total"]["seconds"].as_f64() > Some(3.0)
+        })
+        .await;
+    let last = watch.stop(0).await;
+    assert_eq!(figures(&last), json!(["kept", 10, 0, 0]));
+    assert_eq!(last["notes"], json!([r#"--exclude "/helth" matched no request"#]));
+}
+
+#[tokio::test]
+async fn a_hang_up_gives_the_summary_and_a_wait_ends_with_the_time() {
+    let (dir, (socket, port)) = (tempfile::tempdir().unwrap(), free_port());
+    let flags = format!("--port {port} --wait --for 1s");
+    cli::run(watch_command(LOOSE, dir.path()), &flags, "").exits(3).says("never listened");
+
+    let _listener = socket.listen(1).unwrap();
+    // The tests may have been started under `nohup`.
+    let mut command = Command::new("env");
+    command.args(["--default-signal=HUP", PROGRAM, "watch", "--promise", LOOSE]);
+    let watch = Watching::of(command, &["--port", &port.to_string()]).await;
+    watch.process.signal(Signal::HUP);
+    assert_eq!(watch.ends(3).await["final"], true);
+}
+
 #[tokio::test]
 async fn clients_that_a_full_accept_queue_ignores_have_missed() {
     let (dir, (socket, port)) = (tempfile::tempdir().unwrap(), free_port());

@@ -74,9 +74,12 @@ struct Watching {
 
 impl Watching {
     async fn start(promise: &str, state: &Path, flags: &[&str]) -> Self {
+        Self::of(watch_command(promise, state), flags).await
+    }
+
+    async fn of(mut command: Command, flags: &[&str]) -> Self {
         let output = tempfile::tempdir().unwrap();
         let [out, err] = ["out", "err"].map(|it| File::create(output.path().join(it)).unwrap());
-        let mut command = watch_command(promise, state);
         let process = Running::start(command.arg("--json").args(flags).stdout(out).stderr(err));
         let mut watching = Self { process, output };
         eventually("the watch to begin", async || {

@@ -46,8 +46,9 @@ pub async fn read(
             let outlook = replica
                 .measurements
                 .survey(&ledger, |survey| survey.forecast(&what_if, &|| !sender.is_closed()));
+            let outlook = outlook.map_err(|cause| refusal(cause, &what_if))?;
             let time = replica.hub.now().seconds();
-            Ok(Json(view(&ledger, &scope, outlook.map_err(refusal)?, time)).into_response())
+            Ok(Json(view(&ledger, &scope, outlook, time)).into_response())
         });
         sender.send(answer).ok();
     };
@@ -55,12 +56,17 @@ pub async fn read(
     made.await.map_err(|_| ApiError::internal("the forecast failed; see the server's log"))?
 }
 
-fn refusal(cause: Unanswered) -> ApiError {
+fn refusal(cause: Unanswered, what_if: &planner::WhatIf) -> ApiError {
     match cause {
-        Unanswered::NoHosts => ApiError::invalid(
-            "lose",
-            "no host would be left to go by; lose or remove fewer, or add one",
-        ),
+        Unanswered::NoHosts => {
+            let (field, cure) = match (what_if.removed, what_if.lost.len()) {
+                (0, 0) => ("hosts", "add one, or undrain one"),
+                (0, _) => ("lose", "lose fewer, or add one"),
+                (_, 0) => ("remove", "remove fewer, or add one"),
+                _ => ("remove", "lose or remove fewer, or add one"),
+            };
+            ApiError::invalid(field, format!("no host would be left to go by; {cure}"))
+        }
         Unanswered::TooLarge => {
             let [hosts, replicas] =
                 [Unanswered::MAX_HOSTS.into(), Unanswered::MAX_REPLICAS].map(grouped);

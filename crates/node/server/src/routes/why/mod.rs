@@ -70,6 +70,9 @@ fn why(survey: &Survey, recent: &Excerpt, name: JobKey, only: Option<&HostName>)
             findings::summary(survey, job) + &refusal.unwrap_or_default()
         }
         (None, Some(reason)) => format!("{name} was refused: {reason}"),
+        (None, None) if super::deferred::mark(survey.ledger, &name).is_some() => {
+            super::no_such_job(survey.ledger, &name).error.message
+        }
         (None, None) => return Err(super::no_such_job(survey.ledger, &name)),
     };
     let mut findings = job.map(|job| findings::of(survey, recent, job, only)).unwrap_or_default();
