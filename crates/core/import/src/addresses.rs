@@ -65,8 +65,10 @@ fn strangers(job: &Job, seen: &[Host], others: &[Host]) -> Vec<Note> {
 }
 
 fn host_named<'a>(hosts: &'a [Host], name: &str) -> Option<&'a Host> {
+    // Case and a final dot mean nothing to DNS.
+    let name = name.strip_suffix('.').unwrap_or(name).to_ascii_lowercase();
     let short = name.trim_end_matches(".cluster.local").trim_end_matches(".svc");
-    hosts.iter().find(|it| it.name == short)
+    hosts.iter().find(|it| it.name.eq_ignore_ascii_case(short))
 }
 
 fn mentions<'a>(hosts: &'a [Host], text: &str) -> Vec<Mention<'a>> {

@@ -95,6 +95,11 @@ fn settle_shape(job: &mut Job, notes: &mut Vec<Note>) {
         let own = pattern(&format!(r"(^|[\s=])((?:0\.0\.0\.0|\[::\]|\*)?:)?{port}\b"));
         job.words.iter_mut().for_each(|it| *it = own.replace_all(it, "$1$2$${PORT}").into());
     }
+    if job.words.iter().any(|it| it.contains('\u{a0}')) {
+        let text =
+            "its command has a no-break space, as pasted text often does, and that parts no words";
+        notes.push(job.note(Fix, "", text));
+    }
     let words = (!job.words.is_empty()).then(|| job.words.clone());
     job.set(if job.replaces_entry_point { "command" } else { "args" }, words);
     for (field, names) in [("after", job.after.clone()), ("calls", job.calls.clone())] {

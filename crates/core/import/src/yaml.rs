@@ -42,6 +42,9 @@ pub(crate) fn read(path: &Path, around: &dyn Surroundings) -> Result<Vec<Value>,
              docker compose config | tailbound import -"
         ));
     }
+    if let Some(line) = find("^```").filter(|_| text.trim_start().starts_with("```")) {
+        return Err(format!("{shown}: line {line} is a Markdown fence; remove both fence lines"));
+    }
     // A snippet could show a password. `no` and `0755` are text, as they are to Compose's variables.
     let options = serde_saphyr::options! {
         with_snippet: false,

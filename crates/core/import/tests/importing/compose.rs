@@ -302,3 +302,13 @@ fn a_number_reaches_the_program_as_it_was_written() {
         assert_eq!(job(&imported, "a")["env"], json!({"A": number, "M": number, "N": number}));
     }
 }
+
+#[test]
+fn a_host_is_found_as_dns_would_find_it_and_a_pasted_space_is_named() {
+    for name in ["Cache", "cache."] {
+        let changed = SHOP.replace("HOST: cache", &format!("HOST: {name}"));
+        assert_eq!(import(&changed), import(SHOP), "{name}");
+    }
+    let pasted = import(&SHOP.replace("gunicorn -b", "gunicorn\u{a0}-b"));
+    assert!(pasted.jobs["web"].contains("to fix: its command has a no-break space"));
+}

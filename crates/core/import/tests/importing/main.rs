@@ -130,6 +130,7 @@ fn what_cannot_be_read_is_named_and_no_error_shows_a_value() {
         ("services:\n  a:\n    extends: a", "is a cycle"),
         ("kind: Kustomization\nresources: [a]", "kubectl kustomize"),
         ("services:\n  a:\u{a0}b\n    image: a", "line 2 has a no-break space"),
+        ("```yaml\nservices: {}\n```", "line 1 is a Markdown fence"),
         ("on: push", "neither a Compose file nor a Kubernetes object"),
         ("", "found no Compose service"),
         (&format!("a0: &a0 [x]\n{}", String::from_iter(bomb)), "a.yaml"),
