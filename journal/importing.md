@@ -42,3 +42,17 @@ A file is mounted from a copy in the bundle. runc mounts as root, and a task cou
 | Dask's unrendered Helm chart | Refused, with the command that renders it |
 | 60 variants of two of those files, as editors and people save them | 42 gave the same result, 8 were refused with a cause, and 10 had another value. A no-break space got a clearer message |
 | nginx, two Python replicas, a migration and PostgreSQL, from a Compose file, with an image built locally | Ran on two hosts with no edit |
+| Two Deployments of nginx, with a ConfigMap, a Secret, Services and an Ingress, and an image built locally | Ran on a `dev` cluster of two hosts with no edit. Requests passed the gateway and both jobs |
+| 62 variants of the tests' two fixtures, and 52 of two job files | A host's name in other capitals or with a final dot was not rewritten, and no-break spaces in a command went unmentioned. Both are fixed, and a Markdown fence is now named. Each job file gave the same result, or was refused with its cause |
+
+## Text that must stay as it was written
+
+A host fills in `${PORT}`, and a job file has no escape for it. So Compose's `$${PORT}` and a manifest's plain `${PORT}` were filled in.
+
+| Option | Outcome |
+|---|---|
+| An escape that agents read | Rejected. It would change what released files mean, and older agents would not know it |
+| A secret for the dollar alone, since hosts fill in secrets last | Failed on a real cluster: `logs` hides a secret's value, so it would hide every dollar |
+| A secret for the whole text | Chosen. `logs` shows `[secret]` for that text only. In a shell's script, where no quote can hide it, it becomes `${PORT-}` and needs no secret |
+
+A JSON tree cannot hold a number of over 20 digits. That stopped the import, and worse, one of over 39 digits was silently rounded, as were `3.10` and the hash `12e34`. Such numbers are now taken from the text.

@@ -42,3 +42,22 @@ In the less crowded run, nginx's p99 was 10 s beside batch work, and 10 ms with 
 
 - A tick that came over 2 s late made a duration negative, and the watch panicked. The test of SIGSTOP found it.
 - In one overloaded run the watch counted 549 of 3,052 requests, about the size of the accept queue. A smaller trial showed why. Clients that a full accept queue ignores end only after 10 s, and the watch had ended by then. It had estimated the waiting requests from the alerts, and capped that by the open requests, which leave those clients out. The port now counts them itself.
+
+## Requests that their clients leave
+
+An agent does not count a request whose client leaves within the target, since the service has missed nothing yet. A watch did the same, and a model found it saying `kept` of a hung service.
+With Python's `http.server`, 30 good requests and 10 that `curl -m 0.1` gave up under a target of 500 ms were `kept`, with 30 requests.
+
+| Option | Outcome |
+|---|---|
+| Count them as misses | Rejected. The service may have been about to answer in time |
+| Count them as unknown, under the bounds that an agent uses | Chosen. That trial is now `unknown`, with 10 unknown requests. One whose good answer left in time is not among them |
+| The same in the agent | Not done. Routers cancel calls as a matter of routine, and there was no time to measure how many promises would cease to be `holding` |
+
+The first plan counted them only as they ended. But a hung service never closes the connection, and the port gives up only after 10 s, so a watch also counts those that still wait.
+The cost is that a service whose users cancel more requests than its promise allows to miss is `unknown`.
+
+## A port at two addresses
+
+The tap knew a service by its ports alone, so `--pid` counted a neighbour at `127.0.0.2`, or on IPv4 beside a service of IPv6 alone: 40 requests with 10 failures, where the service had 30 and none.
+A list of the neighbours' addresses would miss one that starts later, so the watch keeps the service's own, and adds to them at each census. Two processes that share one address cannot be told apart by packets, and are refused at the start.

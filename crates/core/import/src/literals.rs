@@ -1,6 +1,6 @@
 //! Keeps a host from filling in a `${PORT}` or the like that the manifest meant as text.
 //!
-//! A job file has no escape for those. But hosts fill in secrets last, so one can stand for the dollar.
+//! A job file has no escape for those. But hosts fill in secrets last, so one can stand for the text.
 
 use crate::{
     Weight::Changed,
@@ -39,11 +39,11 @@ fn protect(application: &mut Application, job: &mut Job, text: &str, is_script: 
             return format!("${{{name}-}}");
         }
         let told = format!(
-            "its host would fill in the text ${{{name}}}, so a secret stands for that dollar; to \
+            "its host would fill in the text ${{{name}}}, so a secret stands for it; to \
              have it filled in, write ${{{name}}}"
         );
         application.notes.push(job.note(Changed, "", told));
-        format!("{}{{{name}}}", placeholder(application, job, "dollar", "$"))
+        placeholder(application, job, &format!("text-{name}"), &found[0])
     };
     let filled = pattern(r"\$\{(PORT|(?:PORT|VOLUME)_\w+)\}");
     filled.replace_all(text, protect).replace(HOSTS_PORT, "${PORT}")

@@ -280,15 +280,18 @@ services:
     command: [sh, -ec, "PORT=81; serve $${PORT}; envsubst '$${PORT}'", "$${PORT}"]
 "#,
     );
-    let (a, dollar) = (job(&imported, "a"), "${secret.SECRET_1}");
-    assert_eq!(imported.secrets[a["secrets"]["SECRET_1"].as_str().unwrap()].as_deref(), Some("$"));
-    let texts = json!([a["env"], a["args"]]).to_string();
+    let a = job(&imported, "a");
+    let mut texts = json!([a["env"], a["args"]]).to_string();
     assert!(!texts.contains("${PORT}") && !texts.contains("${VOLUME_ROOT}"), "{texts}");
     let expected = json!([
         {"LISTEN": ":${PORT}", "ROOT": "${VOLUME_ROOT}", "OTHER": "${ELSE}"},
         ["sh", "-ec", "PORT=81; serve ${PORT-}; envsubst '${PORT}'", "${PORT}"],
     ]);
-    assert_eq!(texts.replace(dollar, "$"), expected.to_string());
+    for (name, secret) in a["secrets"].as_object().unwrap() {
+        let value = imported.secrets[secret.as_str().unwrap()].as_ref().unwrap();
+        texts = texts.replace(&format!("${{secret.{name}}}"), value);
+    }
+    assert_eq!(texts, expected.to_string());
 }
 
 #[test]
