@@ -9,17 +9,16 @@ use std::{
 
 use bytes::Bytes;
 
-use tailbound_feed::Up;
 use tailbound_history::{Chore, Draft, File, Manifest, Outcome, Sealer};
 use tailbound_model::HostName;
-use tailbound_transport::{clock, decode_frame};
+use tailbound_transport::clock;
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, timeout},
 };
 
-use crate::{Cluster, Historian, Intake, RETRY, follow::batches, peers::Peer};
+use crate::{Cluster, Historian, Intake, RETRY, count::Counter, follow::batches, peers::Peer};
 
 const SEAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader whose own disk takes no files for so long asks another to lead, since upkeep reads them.
@@ -186,22 +185,36 @@ impl<C: Cluster> Historian<C> {
                 sleep(RETRY).await;
                 continue;
             };
-            let (mut counted, mut due) = (committed, Instant::now());
+            let (mut counter, mut due) =
+                (Counter::new(self.intake.clone(), committed), Instant::now());
             loop {
-                (sealer, counted) = self.count_until(due, sealer, counted).await;
+                sealer = counter.until(due, sealer).await;
                 while self.pin().is_full(self.max_bytes()) {
                     sleep(RETRY).await;
                 }
-                due = Instant::now() + self.cluster.until_seal();
+                let (began, sealed) = (Instant::now(), counter.counted());
+                due = began + self.cluster.until_seal();
                 let draft;
                 (draft, sealer) =
                     self.aside(move |this| (this.cluster.seal(&mut sealer), sealer)).await;
                 let Some(draft) = draft else { continue };
-                match sealer.handle_manifest(&*self.commit(term, draft, &mut couriers).await) {
-                    Outcome::Committed(receipts) => self.cluster.send(receipts),
-                    Outcome::Superseded | Outcome::Unchanged => break,
-                }
-                committed = counted;
+                let (drafting, bytes) =
+                    (began.elapsed(), draft.files().iter().map(|it| it.0.bytes).sum::<u64>());
+                // What is counted meanwhile is for the next seal. This one's files and receipts are made already.
+                let manifest;
+                (manifest, sealer) =
+                    counter.during(self.commit(term, draft, &mut couriers), sealer).await;
+                let Outcome::Committed(receipts) = sealer.handle_manifest(&manifest) else { break };
+                drop(manifest);
+                committed = sealed;
+                let committing = began.elapsed() - drafting;
+                ((), sealer) =
+                    counter.during(self.aside(|this| this.cluster.send(receipts)), sealer).await;
+                tracing::debug!(
+                    "a seal of {bytes} bytes took {drafting:.0?} to draft, {committing:.0?} to commit and {:.0?} in all; {} bytes wait",
+                    began.elapsed(),
+                    self.intake.waiting_bytes(),
+                );
             }
         }
     }
@@ -215,39 +228,6 @@ impl<C: Cluster> Historian<C> {
             Err(error) => {
                 tracing::debug!("cannot seal yet: {}", self.give_up_on(error).await);
                 None
-            }
-        }
-    }
-
-    /// Counts the inbox's bundles from the number `next` on, until a seal is `due` or the sealer is full.
-    async fn count_until(
-        self: &Arc<Self>,
-        due: Instant,
-        mut sealer: Sealer,
-        mut next: u64,
-    ) -> (Sealer, u64) {
-        loop {
-            let counting = self.aside(move |this| {
-                while let Some((encoded, after)) =
-                    this.intake.next(next).filter(|_| sealer.has_room())
-                {
-                    next = after;
-                    if let Some(bundle) = decode_frame(&encoded).ok().and_then(Up::into_bundle) {
-                        sealer.handle_bundle(clock::now(), bundle);
-                    }
-                    if Instant::now() > due + SEAL_INTERVAL {
-                        break;
-                    }
-                }
-                (sealer, next)
-            });
-            (sealer, next) = counting.await;
-            if !sealer.has_room() || Instant::now() >= due {
-                return (sealer, next);
-            }
-            tokio::select! {
-                () = self.intake.filled.notified() => {}
-                () = sleep_until(due) => {}
             }
         }
     }

@@ -3,6 +3,7 @@
 //! Every server runs [`Historian::follow`], which copies and deletes files, and [`Historian::serve`] for each peer that
 //! dials it. The leader also runs [`Historian::lead`]. All that touches the disk or merges runs on threads of its own.
 
+mod count;
 mod folder;
 mod follow;
 mod import;
@@ -201,11 +202,15 @@ impl<C: Cluster> Historian<C> {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let this = self.clone();
-        match tokio::task::spawn_blocking(move || work(&this)).await {
-            Ok(done) => done,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is shutting down.
-            Err(_) => std::future::pending().await,
-        }
+        aside(move || work(&this)).await
+    }
+}
+
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(done) => done,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down.
+        Err(_) => std::future::pending().await,
     }
 }

@@ -7,6 +7,7 @@ use std::{cell::Cell, fs, time::Duration};
 
 use rig::{JOB, REQUESTS, Rig, eventually};
 use tailbound_feed::WindowQuery;
+use tailbound_history::Change;
 
 const EPOCH: u64 = 1_800_000_000;
 
@@ -52,6 +53,67 @@ async fn every_count_outlasts_the_loss_of_each_disk_in_turn() {
     let is_tidy =
         async || rig.world.manifest.borrow().garbage(&held()).iter().all(|it| !old.contains(it));
     eventually("old files to be deleted", is_tidy).await;
+}
+
+/// The leader has counted ten seconds while the seal that is returned was under way. The host resends nothing.
+async fn counted_during_a_seal() -> (Rig, Change) {
+    let rig = three_servers().await;
+    for index in 0..3 {
+        rig.until_whole(index).await;
+    }
+    rig.report(10);
+    rig.until_confirmed().await;
+    let seal = rig.world.hold_seal().await;
+    rig.report(10);
+    rig.until_counted(0).await;
+    (rig, seal)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_counted_during_a_seal_is_confirmed_by_the_next_even_if_that_is_made_twice() {
+    let (rig, first) = counted_during_a_seal().await;
+    rig.world.commit(&first);
+    rig.world.hold_seal().await;
+    assert_eq!(rig.world.outbox.lock().unconfirmed().count(), 10);
+    rig.world.commit(&Change::fence());
+    rig.world.release();
+    rig.until_confirmed().await;
+    rig.assert_exact(0, EPOCH..EPOCH + 20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lead_that_is_lost_during_a_seal_costs_no_count_and_repeats_none() {
+    for (is_second_seal, is_committed) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let (mut rig, mut seal) = counted_during_a_seal().await;
+        if is_second_seal {
+            rig.world.commit(&seal);
+            seal = rig.world.hold_seal().await;
+        }
+        rig.report(10);
+        rig.depose().await;
+        if is_committed {
+            rig.world.commit(&seal);
+        }
+        assert_eq!(rig.world.outbox.lock().unconfirmed().count(), 20);
+        rig.stop(0).await;
+        rig.world.release();
+        rig.elect(1).await;
+        rig.until_confirmed().await;
+        for index in [1, 2] {
+            rig.assert_exact(index, EPOCH..EPOCH + 30).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backlog_that_fills_several_seals_is_counted_whole() {
+    let rig = three_servers().await;
+    let seconds = rig.report(3 * 3600);
+    rig.until_confirmed().await;
+    let hours = rig.windows(0, WindowQuery::requests(JOB, seconds, 3600)).await;
+    assert_eq!(hours.iter().map(|it| it.sketch.count()).sum::<u64>(), 3 * 3600 * REQUESTS);
 }
 
 #[tokio::test(flavor = "multi_thread")]

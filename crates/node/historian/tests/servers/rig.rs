@@ -1,7 +1,7 @@
 //! Servers with real folders and TLS connections on loopback. The log, fleet time and the hosts are the test's.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     io,
     net::SocketAddr,
     ops::Range,
@@ -12,12 +12,13 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tailbound_feed::{
     Allowance, Bundle, Cell, Contributor, Outbox, Receipt, Up, Window, WindowQuery,
 };
 use tailbound_historian::{Cluster, Folder, Historian, Intake};
-use tailbound_history::{Change, Draft, Life, Manifest, Sealer};
+use tailbound_history::{Change, Draft, Lane, Life, Manifest, Sealer};
 use tailbound_model::{HostName, Incarnation, JobId};
 use tailbound_sketch::{Recorder, Series};
 use tailbound_transport::{
@@ -57,6 +58,8 @@ pub struct World {
     host: (HostName, u64),
     pub outbox: Mutex<Outbox>,
     resent: Mutex<Vec<Bundle>>,
+    /// While this is `Some`, the log takes no seal by itself, and those that were proposed gather here.
+    held: Mutex<Option<Vec<Change>>>,
 }
 
 pub struct Seat(Arc<World>, Identity);
@@ -67,7 +70,26 @@ impl World {
         due.into_iter().map(|(_, bundle)| bundle).collect()
     }
 
-    fn commit(&self, change: &Change) {
+    fn is_next_seal(&self, change: &Change) -> bool {
+        let mut manifest = Manifest::clone(&self.manifest.borrow());
+        let before = BTreeSet::from_iter(manifest.files());
+        manifest.apply(change).is_ok()
+            && manifest.files().any(|file| file.lane == Lane::Seals && !before.contains(&file))
+    }
+
+    /// Returns the next seal once it is proposed. Neither it nor a later one is committed until [`World::release`].
+    pub async fn hold_seal(&self) -> Change {
+        self.held.lock().get_or_insert_default();
+        let next = || self.held.lock().iter().flatten().find(|it| self.is_next_seal(it)).cloned();
+        eventually("a proposal", async || next().is_some()).await;
+        next().unwrap()
+    }
+
+    pub fn release(&self) {
+        *self.held.lock() = None;
+    }
+
+    pub fn commit(&self, change: &Change) {
         self.manifest.send_modify(|manifest| {
             let mut next = Manifest::clone(manifest);
             let _may_be_stale = next.apply(change);
@@ -83,6 +105,11 @@ impl Cluster for Seat {
 
     async fn propose(&self, term: u64, change: &Change) -> io::Result<()> {
         let leads = self.leader() == Some((self.1.name().clone(), term));
+        let mut held = self.0.held.lock();
+        if let Some(held) = held.as_mut().filter(|_| self.0.is_next_seal(change)) {
+            held.push(change.clone());
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         leads.then(|| self.0.commit(change)).ok_or(io::ErrorKind::Other.into())
     }
 
@@ -156,6 +183,7 @@ impl Rig {
             host: ("host".parse().unwrap(), second),
             outbox: Mutex::new(Outbox::new(Incarnation(7), 16 << 20)),
             resent: Mutex::default(),
+            held: Mutex::default(),
         };
         let servers = (0..servers).map(|_| Server {
             folder: tempfile::tempdir().unwrap(),
@@ -236,6 +264,13 @@ impl Rig {
         std::mem::take(&mut *self.world.resent.lock()).iter().for_each(|it| self.broadcast(it));
         self.world.second.store(first + seconds, Relaxed);
         first..first + seconds
+    }
+
+    /// Returns once the leader has counted what is in its inbox. It fills most of that, so call it only once.
+    pub async fn until_counted(&self, leader: usize) {
+        let (intake, no_bundle) = (&self.servers[leader].intake, Bytes::from(vec![0xff; 1 << 20]));
+        (0..200).for_each(|_| intake.push(no_bundle.clone()));
+        eventually("the count", async || !intake.is_behind()).await;
     }
 
     pub async fn until_confirmed(&self) {
