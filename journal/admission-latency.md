@@ -1,7 +1,7 @@
 # Where an admission's time goes
 
 The aims were a p99 under 5 ms at light load, and under 20 ms at 500 a second. This is the first round of work on them, and
-[planning ahead](planning-ahead.md) is the second. [The docs](../docs/performance.md#admission-and-the-api) have the method, and [0.1.0's figures](measurements-of-0.1.0.md#admission-and-the-api) are kept here.
+[planning ahead](planning-ahead.md) is the second. [The guide](../contributing/scale-benchmarks.md#admission-and-the-api) has the method, and [0.1.0's figures](measurements-of-0.1.0.md#admission-and-the-api) are kept here.
 
 ## First steps
 

@@ -75,3 +75,22 @@ The refusals said that the disk was full or stalled when it was half empty: that
 2. **What a server keeps while hosts owe seconds** is exempt from `--history-size`. That is the likely cause of the growth, though live bytes were not counted. It needs a limit in bytes.
 3. **A change of endpoints** took up to 21 s in the short runs with batch work, but under 3 s in the soak. In the one change that was traced there, the stop took 0.24 s and the publishing 0.57 s.
 4. **Admission** has a median of 11 to 20 ms even at 20 a second, so its p99 cannot be under 20 ms on these machines.
+
+## The summary that the manual gave
+
+These are of fd37d92c, on 19 AMD EPYC virtual machines 2 ms apart. All 72 million batch tasks of the hour succeeded once.
+
+| | Goal | Measured |
+|---|---|---|
+| An hour's soak with deploys and five faults | Passes its checks | **Failed.** The latency history fell behind when a server restarted, and never caught up |
+| Measurement age, p99 | Under 2.5 s through the loss of relays and the leader | 1.9 s, and at most 2.4 s in the 40 s after a relay, a top relay or the leader was killed. **9.8 s when a relay was paused for 10 s** |
+| From the leader's death to the next admission | Under 2 s | 0.7 s, both times |
+| Admission at 500 a second: p50; p99 | p99 under 20 ms | **20; 67 ms,** or **25; 124 ms** beside the batch work |
+| Batch starts a second | 20,000 | 20,000 beside 20 admissions a second. **17,500** beside 500 |
+| From lowering a service's replicas until its 4,352 callers know: p50; p99 | p99 under 0.5 s | **0.4; 2.0 s** beside 500 admissions a second, or **9; 20 s** with the batch work too. In the soak's first 50 minutes each change took 0.3 to 2.8 s |
+| The leader | Under 8 cores and 16 GiB, and flat for an hour | 4.8 cores and 5.8 GiB until the restart. Then **it grew,** to a peak of 6.9 cores and 14.2 GiB |
+| A follower, before that | | 3 cores and 4 GiB |
+| A top relay with 16,700 hosts; a lower relay with 2,100 | | 0.7-0.9 cores and 310 MiB; 0.5-0.8 cores and 220 MiB |
+| Admitting and starting all 750,000 replicas | | 61-70 s |
+| All hosts connect at once, after a minute without relays | Whole within 60 s | Every host was fresh within 12 s. **The latency windows were still short** when the check ended, after 49 s |
+| Servers and relays get a tenth of their CPU for a minute | Whole within 60 s | Not run on this build. **It fails at 20,000 hosts** |

@@ -139,3 +139,20 @@ Busy admission's p99 is half as long again as 0.1.0's. The aims are a p99 of 5 m
 | `fleet`; `/metrics`; a backup | 42; 97; 179 ms. At 20,000 hosts, on 32 cores: 135; 286; 416 ms |
 | `status`; `capacity` of 3,700 replicas; their `logs` | 132; 21; 563 ms. One of three requests for logs took 4 s |
 | `report` on 900 services with a minute or two of history; on one | 454; 17 ms |
+
+## One agent
+
+The whole agent on an 8-core virtual machine, in three runs that took turns with 0.1.0. Every request and span was counted.
+
+| Load | Share of a core | Of 0.1.0 | Memory | Of 0.1.0 |
+|---|--:|--:|--:|--:|
+| 2 replicas answer 600 requests a second, beside two busy batch jobs | 1.9-2.0% | 1.5-1.8% | 51 MiB | 40-42 MiB |
+| 15 replicas answer 10,000 a second | 6.0-7.0% | 5.5-6.8% | 53 MiB | 48 MiB |
+| 15 tasks with no port send 10,000 spans a second | 2.0-2.5% | 1.9-2.0% | 40-49 MiB | 33-36 MiB |
+| 100 such tasks send 200,000 | 21-22% | 17-18% | 64-72 MiB | 57-67 MiB |
+
+The first two rows are 20 s of `lab service --kind reply`, which sends spans too, under `lab load`. They leave out the kernel's copying of packets, which the services pay for;
+[timing](../docs/timing.md#what-it-costs) has that at a heavier load. The others are `tailbound lab scale spans --local 1 --tasks N --rate R --seconds 30`, over its 10 s periods.
+[Tracing](../docs/timing.md#what-it-costs) has the receiver's own benchmark.
+
+On an overloaded machine spans come late, but land in the right window, and `coverage` is below 1 until they have.
