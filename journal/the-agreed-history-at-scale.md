@@ -57,7 +57,7 @@ This is not traced. For all 90 s the hosts' CPU swung between 0.7 and 1.5 cores 
 
 ## At 20,000 hosts, and with a fix
 
-One run each, on 32 quiet CPUs in release builds. The fix is c418c352, which is not merged, since no test has run on it. Its leader decodes on four threads, counts while a seal commits, and has hosts put sketches off only when its inbox is three quarters full.
+One run each, on 32 quiet CPUs in release builds. The fix was c418c352, which was never merged, since no test had run on it. **That commit is lost.** Its leader decodes on four threads, counts while a seal commits, and has hosts put sketches off only when its inbox is three quarters full.
 
 | Seconds until windows are exact | Failover | A follower's outage | Its empty folder |
 |---|--:|--:|--:|
@@ -67,10 +67,17 @@ One run each, on 32 quiet CPUs in release builds. The fix is c418c352, which is 
 
 The two failovers' exact times were cut from the output. The last run was stopped by our own limit of 230 s after its third event, before its final checks.
 
+## The fix, written again
+
+41d51704 has the same three changes, with tests. In one run on 20 CPUs the one-machine test passed all of its checks. Windows were exact 15.0 s after the killed leader's return, 7.0 s after a follower's, and 11.2 s after one with an empty folder.
+
 ## The question for separate machines
 
-Once the test above passes: does a cell of 50,000 hosts keep every window exact, and its servers' memory and disk flat, through an hour of deploys and five faults?
-And how long do admissions, a change of endpoints and the move from a paused relay take? That needs [the last hour's](an-hour-at-fifty-thousand.md) 136 cores.
+Does a cell of 50,000 hosts keep every window exact, and its servers' memory and disk flat, through an hour of deploys and five faults?
+And how long do admissions, a change of endpoints and the move from a paused relay take?
+
+One machine cannot say. Synthetic relays cannot be killed or paused, and send one merged bundle for 8,500 hosts. Hosts with connections and their relays need about 25 cores more.
+The smallest layout that has been steady is [the last hour's](an-hour-at-fifty-thousand.md), of 136 cores. It is needed for about 75 minutes.
 
 ## The three delays
 
