@@ -17,8 +17,6 @@ use crate::{Intake, aside};
 
 /// A new leader finds most of its inbox counted already, and decoding is then most of its work.
 const DECODERS: usize = 4;
-/// A seal that is due waits at most this long for bundles that have arrived.
-const OVERTIME: Duration = Duration::from_secs(1);
 
 /// Bundles, each with the number after its own. One that does not decode is `None`.
 type Batch = VecDeque<(Option<Bundle>, u64)>;
@@ -55,11 +53,13 @@ impl Counter {
         self.counted
     }
 
-    /// Counts until the sealer is full, or a seal is `due` and nothing is left.
-    pub async fn until(&mut self, due: Instant, mut sealer: Sealer) -> Sealer {
+    /// Counts until the sealer is full, or a seal is `due` and nothing is left. What is left gets the `overtime`,
+    /// however late the seal is already.
+    pub async fn until(&mut self, due: Instant, overtime: Duration, mut sealer: Sealer) -> Sealer {
+        let latest = due.max(Instant::now()) + overtime;
         while sealer.has_room() {
             let is_idle = self.intake.next(self.counted).is_none();
-            let end = if is_idle { due } else { due + OVERTIME };
+            let end = if is_idle { due } else { latest };
             if Instant::now() >= end {
                 break;
             }
@@ -112,5 +112,25 @@ impl Counter {
         (sealer, self.waiting, self.counted) = counting.await;
         self.intake.handle_counted(self.counted);
         sealer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailbound_history::Manifest;
+
+    use super::*;
+    use crate::Folder;
+
+    #[tokio::test]
+    async fn a_seal_that_is_long_overdue_still_waits_for_the_bundles_that_have_arrived() {
+        let (intake, data) = (Arc::<Intake>::default(), tempfile::tempdir().unwrap());
+        let folder = Folder::open(data.path()).unwrap();
+        let sealer = Sealer::open((clock::now(), 1), &Manifest::default(), &folder).unwrap();
+        let frame = Bytes::from(tailbound_codec::encode(&Up::Bundle(Bundle::default())));
+        (0..3).for_each(|_| intake.push(frame.clone()));
+        let (mut counter, overtime) = (Counter::new(intake, 0), Duration::from_secs(20));
+        let sealer = counter.until(Instant::now() - 2 * overtime, overtime, sealer).await;
+        assert_eq!((counter.counted(), sealer.is_idle()), (3, false));
     }
 }

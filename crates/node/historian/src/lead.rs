@@ -187,8 +187,10 @@ impl<C: Cluster> Historian<C> {
             };
             let (mut counter, mut due) =
                 (Counter::new(self.intake.clone(), committed), Instant::now());
+            let mut drafting = Duration::ZERO;
             loop {
-                sealer = counter.until(due, sealer).await;
+                // Seals get dearer as hosts seem later, so they may never take most of the time from a backlog.
+                sealer = counter.until(due, drafting.max(SEAL_INTERVAL), sealer).await;
                 while self.pin().is_full(self.max_bytes()) {
                     sleep(RETRY).await;
                 }
@@ -198,8 +200,8 @@ impl<C: Cluster> Historian<C> {
                 (draft, sealer) =
                     self.aside(move |this| (this.cluster.seal(&mut sealer), sealer)).await;
                 let Some(draft) = draft else { continue };
-                let (drafting, bytes) =
-                    (began.elapsed(), draft.files().iter().map(|it| it.0.bytes).sum::<u64>());
+                drafting = began.elapsed();
+                let bytes = draft.files().iter().map(|it| it.0.bytes).sum::<u64>();
                 // What is counted meanwhile is for the next seal. This one's files and receipts are made already.
                 let manifest;
                 (manifest, sealer) =
