@@ -131,8 +131,12 @@ impl Books {
         let ((incarnation, host), (counted, closed, waiting)) = (old.sender, Default::default());
         let mut start = Start { incarnation, floor: old.floor, counted, closed, heard: 0, waiting };
         old.sequences.into_iter().for_each(|sequences| start.counted.insert(sequences));
-        old.closed.into_iter().for_each(|second| start.closed.insert(second..second + 1));
-        self.hosts.entry(host).or_default().starts.push(start);
+        old.closed.iter().for_each(|&second| start.closed.insert(second..second + 1));
+        let host = self.hosts.entry(host).or_default();
+        host.starts.push(start);
+        if let Some(last) = old.closed.into_iter().max() {
+            host.calls.handle_closed(&(last, old.jobs), true);
+        }
     }
 
     /// Counts all of a bundle's deltas or none, since a merged sketch cannot be taken apart, and says which.

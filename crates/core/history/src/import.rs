@@ -32,6 +32,8 @@ pub struct Counted {
     pub sequences: Vec<Range<u64>>,
     /// The latest of the seconds that those closed.
     pub closed: Vec<u64>,
+    /// What it listed for the last of those.
+    pub jobs: Vec<JobId>,
 }
 
 /// A piece of an old history.
@@ -133,6 +135,11 @@ impl Manifest {
     /// Whether nothing has been sealed yet, so that a leader must first import the history that it has stored.
     pub fn awaits_import(&self) -> bool {
         self.progress.until == 0
+    }
+
+    /// Whether it goes on from an old history.
+    pub fn was_imported(&self) -> bool {
+        self.progress.first == Some(0)
     }
 
     pub(crate) fn import(&mut self, Imported { is_first, slices, holes }: &Imported) {

@@ -128,7 +128,8 @@ impl Books {
                 let backs = (0..u64::BITS.into()).filter(|back| roster.closed >> back & 1 == 1);
                 backs.filter_map(|back| roster.latest.checked_sub(back))
             });
-            Counted { sender: sender.clone(), floor, sequences, closed: closed.collect() }
+            let jobs = roster.map(|it| it.jobs.clone()).unwrap_or_default();
+            Counted { sender: sender.clone(), floor, sequences, closed: closed.collect(), jobs }
         })
     }
 }

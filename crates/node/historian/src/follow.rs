@@ -95,8 +95,7 @@ impl<C: Cluster> Historian<C> {
         self.aside(move |this| {
             let mut saved = this.saved.lock();
             if saved.as_ref() != Some(&manifest) && this.folder.save(&manifest).is_ok() {
-                *saved = Some(manifest);
-                this.remove_imported();
+                this.remove_imported(saved.insert(manifest));
             }
         })
         .await;

@@ -2,18 +2,18 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tailbound_archive::{Archive, Error};
-use tailbound_history::{Exported, Import, Sealer};
+use tailbound_history::{Exported, Import, Manifest, Sealer};
 use tailbound_model::HostName;
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{Cluster, Historian, RETRY, lead::Couriers, peers::Peer};
 
-/// After this the import does without a minority's histories, if another server has one.
+/// After this the import does without a minority's histories. A new cluster must begin with a server down, too.
 const ALL_AWAITED: Duration = Duration::from_secs(20);
 
 impl<C: Cluster> Historian<C> {
@@ -41,22 +41,34 @@ impl<C: Cluster> Historian<C> {
         exporting.await.map_err(io::Error::other)
     }
 
-    /// Call it once this server has every file of a manifest that awaits no import.
-    pub(crate) fn remove_imported(&self) {
-        if let Some(data) = self.data.try_lock() {
+    /// Call it once this server has every file of a `manifest` that awaits no import.
+    pub(crate) fn remove_imported(&self, manifest: &Manifest) {
+        // A history that began empty has done without this server's, which may be the only copy.
+        if let Some(data) = self.data.try_lock().filter(|_| manifest.was_imported()) {
             let _mostly_gone = std::fs::remove_file(Archive::path(&data));
         }
+    }
+
+    async fn weight_of(self: &Arc<Self>, server: &HostName) -> Option<u64> {
+        match *server == self.name {
+            true => self.weigh().await,
+            false => Peer::new(server.clone()).weigh(&self.cluster).await.ok().flatten(),
+        }
+    }
+
+    /// Whether `server` alone has not said in `time` that it has no old history. One of release 0.5 never says so.
+    pub async fn may_have_only_copy(self: &Arc<Self>, server: &HostName, time: Duration) -> bool {
+        let fits = async |name: HostName| {
+            (timeout(time, self.weight_of(&name)).await == Ok(Some(0))) != (name == *server)
+        };
+        join_all(self.cluster.members().into_iter().map(fits)).await.into_iter().all(|it| it)
     }
 
     /// The server with the fullest old history, if any has one. A server that was upgraded early lacks what came after.
     async fn fullest(self: &Arc<Self>) -> Option<HostName> {
         let (members, deadline) = (self.cluster.members(), Instant::now() + ALL_AWAITED);
         let weigh = async |name: HostName| loop {
-            let weight = match name == self.name {
-                true => self.weigh().await,
-                false => Peer::new(name.clone()).weigh(&self.cluster).await.ok().flatten(),
-            };
-            match weight {
+            match self.weight_of(&name).await {
                 Some(weight) => break (weight, name == self.name, name),
                 None => sleep(10 * RETRY).await,
             }

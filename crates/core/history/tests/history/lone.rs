@@ -431,6 +431,26 @@ fn a_silent_gateway_is_missed_in_what_it_last_called_though_the_ledger_does_not_
 }
 
 #[test]
+fn a_gateway_is_missed_in_what_it_called_by_an_imported_history_until_it_reports() {
+    use tailbound_history::{Counted, Exported};
+    let mut lone = Lone::new(u64::MAX);
+    let counted = Counted {
+        sender: (Incarnation(2), "edge".parse::<HostName>().unwrap().of_gateway().unwrap()),
+        floor: 11,
+        sequences: Vec::new(),
+        closed: Vec::from_iter(EPOCH - 10..EPOCH),
+        jobs: vec![called(JOB)],
+    };
+    lone.sealer.adopt(Exported::Counted(vec![counted]));
+    let (names, known) = Default::default();
+    lone.sealer.adopt(Exported::End { names, known, until: EPOCH });
+    lone.run_sealing(30, 30);
+    let query = WindowQuery::requests(called(JOB), EPOCH..EPOCH + 20, 1);
+    let windows = lone.manifest.windows((&query, 0), &lone.disk).unwrap();
+    assert_eq!(Vec::from_iter(windows.iter().map(|it| it.coverage)), [0.0; 20]);
+}
+
+#[test]
 fn a_routers_calls_are_missed_until_its_next_agent_has_closed_a_second_even_if_that_lists_none() {
     let mut lone = Lone::new(u64::MAX);
     let host = "edge".parse::<HostName>().unwrap().of_gateway().unwrap();

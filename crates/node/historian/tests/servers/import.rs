@@ -74,6 +74,53 @@ async fn a_history_that_cannot_be_opened_yet_is_not_taken_for_an_empty_one() {
     assert_eq!(imported(&rig, 0, EPOCH + 3 * DAY).await.attempts.finished, 3 * 120);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_history_stays_on_its_disk_if_the_new_one_began_without_it() {
+    let mut rig = Rig::new(3, END + 600);
+    (0..3).for_each(|index| rig.start(index));
+    rig.elect(0).await;
+    rig.report(5);
+    rig.until_confirmed().await;
+    // As if the leader had given up waiting for this server.
+    rig.stop(2).await;
+    let folder = rig.servers[2].folder.path().to_owned();
+    unpack_four_days(&folder);
+    rig.start(2);
+    rig.until_whole(2).await;
+
+    let later = rig.report(10);
+    eventually("a saved manifest", async || {
+        rig.historian(2).save().await;
+        let saved = rig.historian(2).folder().saved().unwrap();
+        saved.is_some_and(|it| it.settled_until() > later.start)
+    })
+    .await;
+    rig.historian(2).save().await;
+    assert!(Archive::path(&folder).exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_may_have_the_only_old_history_once_every_other_says_that_it_has_none() {
+    let mut rig = Rig::new(3, END + 600);
+    (0..3).for_each(|index| rig.start(index));
+    let only = async |rig: &Rig| {
+        let mut found = Vec::new();
+        for server in ["server-0", "server-1", "server-2"] {
+            let (name, time) = (server.parse().unwrap(), Duration::from_secs(60));
+            found.extend(rig.historian(0).may_have_only_copy(&name, time).await.then_some(server));
+        }
+        found
+    };
+    assert_eq!(only(&rig).await, [""; 0]);
+    unpack_four_days(rig.servers[1].folder.path());
+    assert_eq!(only(&rig).await, ["server-1"]);
+    // One of release 0.5 does not answer either.
+    rig.stop(2).await;
+    assert_eq!(only(&rig).await, [""; 0]);
+    fs::remove_file(Archive::path(rig.servers[1].folder.path())).unwrap();
+    assert_eq!(only(&rig).await, ["server-2"]);
+}
+
 #[test]
 fn a_damaged_file_inflates_no_count_and_claims_no_second_that_it_has_lost() {
     use tailbound_history::Exported;

@@ -138,6 +138,18 @@ pub async fn remove_member(
     if tokio::time::timeout(COPY_AWAITED, copied).await.is_err() && is_up().await {
         return Err(ApiError::no_quorum(format!("{} {COPYING}", replica.me.name)));
     }
+    // A server that joins during an upgrade from release 0.5 gets no copy of that release's history.
+    if !replica.applied().keeps_manifest()
+        && let Ok(server) = name.as_str().parse()
+        && replica.history.may_have_only_copy(&server, LOOK_AGAIN).await
+        && is_up().await
+    {
+        let message = format!(
+            "{name} has the only copy of the latency history, which is imported once every server \
+             is upgraded; upgrade it before you remove it. To give the history up, stop it first"
+        );
+        return Err(Refusal::InUse(message).into());
+    }
     // It goes on if the client leaves.
     let removal = remove_and_revoke(replica, write, name, leaving.member.api_address.clone());
     tokio::spawn(async move { (removal.await, one_at_a_time).0 })
