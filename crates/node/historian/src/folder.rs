@@ -23,6 +23,8 @@ const MANIFEST: &str = "manifest";
 pub struct Folder {
     path: PathBuf,
     held: Mutex<BTreeSet<File>>,
+    /// Files that were held until a read failed. They stay on the disk, since the next read may succeed.
+    unreadable: Mutex<BTreeSet<File>>,
     log_needs: AtomicU64,
     drafts: AtomicU64,
     /// Why the last write failed, if it did.
@@ -47,8 +49,16 @@ impl Folder {
         }
         // A crash may have left names that are not synced, and this start will say that they are.
         [&path, &path.join("..")].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())?;
-        let (log_needs, drafts, trouble, cramped_at) = Default::default();
-        Ok(Self { path, held: Mutex::new(held), log_needs, drafts, trouble, cramped_at })
+        let (unreadable, log_needs, drafts, trouble, cramped_at) = Default::default();
+        Ok(Self {
+            path,
+            held: Mutex::new(held),
+            unreadable,
+            log_needs,
+            drafts,
+            trouble,
+            cramped_at,
+        })
     }
 
     /// From now on it leaves at least this much of the disk free, however small the disk is.
@@ -136,6 +146,7 @@ impl Folder {
     pub(crate) fn remove(&self, files: &[File]) {
         for file in files {
             self.held.lock().remove(file);
+            self.unreadable.lock().remove(file);
             drop(fs::remove_file(self.path.join(file.to_string())));
         }
     }
@@ -147,14 +158,27 @@ impl Folder {
                 self.held.lock().remove(&file);
                 return Ok(None);
             }
-            content => content?,
+            content => content.inspect_err(|error| self.note_unreadable(file, error))?,
         };
         if !file.is(&content) {
             tracing::warn!("{}, and will be copied from a peer", Unreadable::Damaged(file));
             self.remove(&[file]);
             return Ok(None);
         }
+        if self.unreadable.lock().remove(&file) {
+            self.held.lock().insert(file);
+        }
         Ok(Some(content.into()))
+    }
+
+    /// It is no longer held, so that a peer's copy takes its place.
+    fn note_unreadable(&self, file: File, error: &io::Error) {
+        if self.held.lock().remove(&file) {
+            tracing::warn!(
+                "cannot read the history's file {file}, which will be copied from a peer: {error}"
+            );
+            self.unreadable.lock().insert(file);
+        }
     }
 }
 
@@ -163,12 +187,15 @@ impl Files for Folder {
         let mut part = vec![0; bytes.end.min(file.bytes).saturating_sub(bytes.start) as usize];
         let was_held = self.held.lock().contains(&file);
         let opened = fs::File::open(self.path.join(file.to_string()));
-        match opened.and_then(|it| it.read_exact_at(&mut part, bytes.start)).map_err(|it| it.kind())
-        {
-            Ok(()) => Ok(part.into()),
-            Err(io::ErrorKind::UnexpectedEof) => Err(Unreadable::Damaged(file)),
-            Err(io::ErrorKind::NotFound) if was_held => Err(Unreadable::Damaged(file)),
-            Err(_) => Err(Unreadable::Absent(file)),
+        let Err(error) = opened.and_then(|it| it.read_exact_at(&mut part, bytes.start)) else {
+            return Ok(part.into());
+        };
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof => return Err(Unreadable::Damaged(file)),
+            io::ErrorKind::NotFound if was_held => return Err(Unreadable::Damaged(file)),
+            io::ErrorKind::NotFound => {}
+            _ => self.note_unreadable(file, &error),
         }
+        Err(Unreadable::Absent(file))
     }
 }

@@ -104,9 +104,7 @@ impl<C: Cluster> Historian<C> {
     /// Its disk may be empty, old or damaged, and nothing but reading it all would tell.
     async fn arrive(self: &Arc<Self>) {
         for file in self.folder.held() {
-            while self.aside(move |this| this.folder.load(file)).await.is_err() {
-                sleep(RETRY).await;
-            }
+            drop(self.aside(move |this| this.folder.load(file)).await);
         }
         // Later files reach a majority without counting on an earlier start of this server.
         let mut needed = BTreeSet::from_iter(self.pin().files());

@@ -2,6 +2,7 @@
 
 mod import;
 mod rig;
+mod unreadable;
 
 use std::{cell::Cell, fs, time::Duration};
 

@@ -1,0 +1,66 @@
+//! Files that give an error when they are read, as on a bad sector.
+
+use std::{fs, os::unix::fs::symlink, path::PathBuf};
+
+use crate::{
+    EPOCH,
+    rig::{Rig, eventually},
+    three_servers,
+};
+
+/// Of the manifest's files that the first server has, turns this one's into links to themselves. Returns what they held.
+fn spoil(rig: &Rig, index: usize) -> Vec<(PathBuf, Vec<u8>)> {
+    let [first, folder] = [0, index].map(|it| rig.servers[it].folder.path().join("history"));
+    let manifest = rig.world.manifest.borrow().clone();
+    let names = manifest.files().map(|file| file.to_string());
+    let paths = names.filter(|name| first.join(name).exists()).map(|name| folder.join(name));
+    let all = Vec::from_iter(paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))));
+    for (path, _) in &all {
+        let link = path.with_extension("link");
+        symlink(path, &link).unwrap();
+        fs::rename(link, path).unwrap();
+    }
+    assert!(!all.is_empty());
+    all
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peers_copy_takes_their_place_at_a_query_and_at_a_start() {
+    let mut rig = three_servers().await;
+    let seconds = rig.report(20);
+    rig.until_confirmed().await;
+    for index in 0..3 {
+        rig.assert_exact(index, seconds.clone()).await;
+    }
+    spoil(&rig, 1);
+    rig.assert_exact(1, seconds.clone()).await;
+
+    rig.stop(2).await;
+    spoil(&rig, 2);
+    rig.start(2);
+    rig.until_whole(2).await;
+    rig.assert_exact(2, seconds).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_copies_are_kept_and_serve_once_they_can_be_read_again() {
+    let mut rig = Rig::new(1, EPOCH);
+    rig.start(0);
+    rig.elect(0).await;
+    let seconds = rig.report(20);
+    rig.until_confirmed().await;
+    rig.depose().await;
+    rig.stop(0).await;
+    let spoiled = spoil(&rig, 0);
+    rig.start(0);
+    rig.elect(0).await;
+    eventually("the failures", async || rig.historian(0).folder().held().is_empty()).await;
+
+    for (path, content) in spoiled {
+        let mended = path.with_extension("mended");
+        fs::write(&mended, content).unwrap();
+        fs::rename(mended, path).unwrap();
+    }
+    rig.until_whole(0).await;
+    rig.assert_exact(0, seconds).await;
+}
