@@ -775,6 +775,34 @@ def unknown_though_all_was_measured(h: History) -> None:
     settled_period(h, "counter", True)["kept"] = None
 
 
+@forgery("miss_bounds", "misses")
+def a_most_that_nothing_explains(h: History) -> None:
+    settled_period(h, "counter", True)["misses"]["most"] += 1
+
+
+@forgery("miss_bounds", "misses")
+def unreachable_in_a_second_with_requests(h: History) -> None:
+    x = settled_period(h, "counter", True)
+    x.update(kept=None, unreachable_seconds=1, misses=x["misses"] | dict(most=x["misses"]["most"] + 400))
+
+
+@forgery("agreed", "old_counts")
+def a_server_that_answers_from_its_empty_disk(h: History) -> None:
+    x = middle(h["old_counts"], lambda x: x["counts"])
+    x["counts"] = {}
+
+
+@forgery("agreed", "old_counts")
+def a_server_that_counts_a_copied_file_twice(h: History) -> None:
+    x = middle(h["old_counts"], lambda x: x["counts"])
+    x["counts"] = {second: 2 * n for second, n in x["counts"].items()}
+
+
+@forgery("agreed", "port_latency")
+def servers_that_differ_in_coverage(h: History) -> None:
+    middle(middle(h["port_latency"], lambda x: x["final"])["windows"], lambda w: w[4] == 1)[4] = 0.9
+
+
 @forgery("proven_rates", "proven")
 def a_rate_that_was_only_estimated(h: History) -> None:
     middle(h["proven"], lambda x: x["job"].startswith("victim"))["rate"] = 1000

@@ -53,8 +53,14 @@ def miss_bounds(r: Record, bad: Report) -> Evidence:
                 bad(f"{where}: {x['misses']['least']} to {x['misses']['most']} missed, at a coverage of {x['coverage']}; the clients had {dict(real)}")
             if x["kept"] and real["fewest missed"] > ALLOWED.get(job, 0.01) * real["most sent"]:
                 bad(f"{where}: kept; the clients had {dict(real)}")
-            if is_whole(x) and (x["kept"] is None or x["misses"]["least"] != x["misses"]["most"]):
-                bad(f"{where}: everything was measured, but the verdict is {x['kept']} and the bounds are {x['misses']}")
+            if not is_whole(x):
+                continue
+            busy, unreachable = [truth[s] for s in period if truth[s]["fewest sent"]], x["unreachable_seconds"]
+            if unreachable > len(period) - len(busy):
+                bad(f"{where}: unreachable for {unreachable} s, though {len(busy)} s had requests")
+            presumed = 2 * unreachable * max((truth[s]["most sent"] for s in period), default=0)  # twice the traffic, all missed
+            if x["kept"] is None and not unreachable or x["misses"]["most"] - x["misses"]["least"] > presumed:
+                bad(f"{where}: all was measured, with {unreachable} s unreachable, but the verdict is {x['kept']} and the bounds are {x['misses']}")
     return sum(verdicts.values()), f"periods by whether they were kept: {dict(verdicts)}"
 
 

@@ -1,5 +1,6 @@
 """Checks of request counts, coverage and history."""
 
+import itertools
 from collections import Counter, defaultdict
 
 import task
@@ -330,6 +331,32 @@ def monotone(r: Record, bad: Report) -> Evidence:
                 if final[start] < count:
                     bad(f"{job} {r.at(start)} was shown as {count}, and ends as {final[start]} on {x['via']}")
     return n, f"{n} seconds read early and again at the end"
+
+
+SPOILING = ("old_disk", "empty_disk", "replace_server", "crash_in_catch_up")
+
+
+@promise("every server gives the same history, on an old or empty disk too", 10)
+def agreed(r: Record, bad: Report) -> Evidence:
+    """An answer has no less than any that ended before it began, whichever servers gave them. `counts` and `port_counts` judge the final answers."""
+    for kind, job in (("latency", "counter"), ("port_latency", "x-timed")):
+        answers = [dict(x, counts={w[0]: w[2] for w in x["windows"]}) for x in r.h[kind] if x["step"] == 1]
+        old = (x for x in r.h["old_counts"] if x["job"] == job)
+        answers += [dict(x, counts={s: x["counts"].get(str(s), 0) for s in range(x["start"], x["end"])}) for x in old]
+        shown: dict[int, tuple[int, str]] = {}
+        for _, has_ended, i in sorted((x[t], t == "t1", i) for i, x in enumerate(answers) for t in ("t0", "t1")):
+            x = answers[i]
+            if has_ended:
+                shown |= {s: (n, x["via"]) for s, n in x["counts"].items() if n > shown.get(s, (0,))[0]}
+            elif fallen := {round(s - r.run["t"]): (n, *shown[s]) for s, n in x["counts"].items() if n < shown.get(s, (0,))[0]}:
+                bad(f"{x['via']} has less of {job} than was shown before {r.at(x['t0'])}; by second, its count, the earlier and that server: {fallen}")
+        finals = {x["via"]: {w[0]: w for w in x["windows"] if w[0] < r.end - 15} for x in answers if x.get("final")}
+        for (a, first), (b, second) in itertools.combinations(finals.items(), 2):
+            if differing := sorted(round(s - r.run["t"]) for s in {*first, *second} if first.get(s) != second.get(s)):
+                bad(f"at the end, {a} and {b} give different windows of {job} for the seconds {differing}")
+    spoilt = [c for f in r.h["fault"] if f["name"] in SPOILING for c in r.during(r.run["servers"], ("down",), f["t0"], f["t1"])]
+    n = sum(any(c["node"] == x["via"] and x["start"] < c["o0"] < x["t1"] < c["o1"] + 20 for c in spoilt) for x in r.h["old_counts"])
+    return n, f"{len(r.h['old_counts'])} reads of earlier periods, {n} of them within 20 s of their server's return from a fault that spoils a disk"
 
 
 @promise("the report agrees with the windows and with the batch tasks that ran", 3)

@@ -4,6 +4,7 @@ import itertools
 import random
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from time import sleep
 from typing import Any
 
@@ -21,11 +22,22 @@ class AnswerClients(RouterClients):
         super().begin()
         for step in (self.revoked_writer, self.members, self.discovery, self.recent_misses, self.capacity):
             self.loop(step, 1)
+        for server in self.c.servers:
+            self.loop(partial(self.old_counts, server, int(now())), 1)
+
+    def old_counts(self, via: str, began: int) -> None:
+        """Any 20 s of the run so far, which a server that has lost its disk must first copy."""
+        job, end = random.choice(["counter", "x-timed"]), random.randint(began, int(now()))
+        status, body, t0 = self.attempt("read", "GET", f"/v1/jobs/{job}/latency?from={end - 20}&to={end}&step=1", via=via)
+        if status == 200:
+            counts = {w["start"]: w["count"] for w in body["windows"] if w["count"]}
+            self.log("old_counts", job=job, via=via, t0=t0, t1=now(), start=end - 20, end=end, counts=counts)
 
     def misses(self, job: str, start: int, end: int) -> int:
         status, body, t0 = self.attempt("read", "GET", f"/v1/report?job={job}&from={start}&to={end}", via=(via := random.choice(self.c.servers)))
         for p in body["promises"] if status == 200 else []:
-            self.log("misses", job=job, via=via, t=t0, start=body["from"], end=body["to"], kept=p["kept"], misses=p.get("misses"), coverage=p["coverage"])
+            facts = {k: p.get(k) for k in ("kept", "misses", "coverage", "requests", "unread", "unreachable_seconds")}
+            self.log("misses", job=job, via=via, t=t0, start=body["from"], end=body["to"], **facts)
         return status
 
     def recent_misses(self) -> None:

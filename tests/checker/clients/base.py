@@ -59,6 +59,7 @@ class Client:
         if status == NOT_SENT:
             sleep(0.05)
         else:
+            is_odd = status >= 500 or status == 400
             self.log(
                 "attempt",
                 kind=kind,
@@ -68,7 +69,7 @@ class Client:
                 status=status,
                 method=method,
                 **facts,
-                **({"error": answer["error"].get("message", "")[:160], "code": answer["error"].get("code")} if status >= 500 and "error" in answer else {}),
+                **({"error": answer["error"].get("message", "")[:160], "code": answer["error"].get("code")} if is_odd and "error" in answer else {}),
             )
         return status, answer, t0
 

@@ -315,6 +315,7 @@ class JobClients(Client):
                 t1=now(),
                 final=bool(since),
                 step=step,
+                provisional=body.get("provisional"),
                 sources=sorted({w["source"] for w in body["windows"] if w["count"]}),
                 windows=[
                     [w[k] for k in ("start", "seconds", "count", "errors", "coverage", "p50_ms", "p99_ms", "p999_ms", "max_ms")]
