@@ -344,3 +344,20 @@ An open bug counts even if the promise lists it as an exception. † marks the 3
 | M4 | held | Script: a reader is refused |
 | M5 | held | Script: the event is stored |
 | M6 | held | Script: one key at three servers runs once |
+
+## Rows that changed in 0.6.0
+
+These rows of [the list](../tests/checker/promises.md) no longer matched the manual. No check failed on any of them. The verdicts above are of the earlier wording.
+
+| Id | Before | Now | The promise is |
+|---|---|---|---|
+| L2, L27 | An agent's crash may lose 3 s, and acknowledged spans if all servers crash too | It loses only unread packets | Stronger |
+| V14 | A moved copy is compared by its counts of files and bytes | By checksums | Stronger |
+| S8 | A relay sees secrets and logs | It cannot read them | Stronger |
+| J13, W4 | Schedules are in UTC, and `after` refuses a service | Time zones and services work | Wider |
+| D6 | A second `rollback` is refused | It goes a step further back, and is refused only after an automatic one | Different |
+| Z6 | One limit of 10,000 requests | A limit for each kind, of which reads have 4,000 | Different |
+| J16 | No task is killed for another batch task | One is when a team takes back its share | Weaker, since teams came |
+| R11 | Best-effort callers get at most three quarters of a router's connections | Committed callers keep a share, for which the manual gives no number | Less exact |
+| L16 | Windows arrive about 2 s late after a relay's death | The manual of 082facc4 says 5 s | Kept as it was |
+| U18, U25 | The dashboard's 8 s, its cut lists and its unknown figures | The shorter manual leaves them out | Kept as they were |

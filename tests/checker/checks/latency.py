@@ -340,7 +340,7 @@ SPOILING = ("old_disk", "empty_disk", "replace_server", "crash_in_catch_up")
 def agreed(r: Record, bad: Report) -> Evidence:
     """An answer has no less than any that ended before it began, whichever servers gave them. `counts` and `port_counts` judge the final answers."""
     for kind, job in (("latency", "counter"), ("port_latency", "x-timed")):
-        answers = [dict(x, counts={w[0]: w[2] for w in x["windows"]}) for x in r.h[kind] if x["step"] == 1]
+        answers: list[Json] = [dict(x, counts={w[0]: w[2] for w in x["windows"]}) for x in r.h[kind] if x["step"] == 1]
         old = (x for x in r.h["old_counts"] if x["job"] == job)
         answers += [dict(x, counts={s: x["counts"].get(str(s), 0) for s in range(x["start"], x["end"])}) for x in old]
         shown: dict[int, tuple[int, str]] = {}
