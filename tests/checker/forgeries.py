@@ -958,7 +958,7 @@ def a_minute_that_is_skipped_after_a_run_has_ended(h: History) -> None:
 def a_span_that_an_agents_crash_loses(h: History) -> None:
     w = full_window(h)
     w[2], w[4], t = 399, 0.5, w[0] + 1
-    h["cond"] = [dict(node="g1", what="down", o0=t, t0=t, t1=t + 1, o1=t + 1)]
+    h["cond"] = [dict(node=node, what="down", o0=t, t0=t, t1=t + 1, o1=t + 1) for node in ("g1", *h["run"][0]["servers"])]
 
 
 def attempt(n: int) -> str:

@@ -48,11 +48,7 @@ def counts(r: Record, bad: Report, overstated: Report = lambda text: 0, lost: Re
         if n["what"] == "rejected":
             bad(f"an export was rejected: {n}")
     (tasks, sent), steps = spans_sent(r), r.misdated("counter")
-    crashes = [
-        c
-        for c in r.during({t["host"] for t in tasks.values()}, ("down", "reboot"), 0, r.end)
-        if c["what"] == "reboot" or all(r.during(s, ("down",), c["o0"] - 6, c["o1"] + 6) for s in r.run["servers"])
-    ]
+    crashes = r.during({t["host"] for t in tasks.values()}, ("reboot",), 0, r.end)
     exact, short = set(), set()
     for x in r.h["latency"]:
         for start, seconds, count, errors, coverage, p50, p99, p999, most, over in x["windows"]:
@@ -91,7 +87,7 @@ def counts(r: Record, bad: Report, overstated: Report = lambda text: 0, lost: Re
                 lost(f"{x['via']} lacks {len(gone)} windows, from +{min(gone) - r.run['t']:.0f} to +{max(gone) - r.run['t']:.0f} s")
     return (
         len(exact),
-        f"{len(exact)} seconds exact in count, errors, max and over, quantiles within 1.1%; {len(short - {None})} short after a power cut or a crash of their agent and all servers, as documented",
+        f"{len(exact)} seconds exact in count, errors, max and over, quantiles within 1.1%; {len(short - {None})} short after a power cut, as documented",
     )
 
 
