@@ -96,10 +96,12 @@ impl Fleet {
         if not_before == Mono(0) || before.is_some_and(|view| view.not_before > not_before) {
             return;
         }
+        let elapsed = before.map_or(0, |view| not_before.since(view.not_before).as_secs());
         let usage = digest.residents.iter().map(|resident| {
             let known = before.and_then(|view| view.resident(resident.task));
             let mut usage = known
                 .map_or_else(Usage::default, |(_, usage)| *usage)
+                .after_unseen(elapsed.saturating_sub(1))
                 .after(resident, digest.best_effort_cpu.cores() as f32);
             usage.workers = digest.workers.iter().find(|it| it.0 == resident.task).map(|it| it.1);
             usage

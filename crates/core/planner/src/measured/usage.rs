@@ -77,6 +77,14 @@ pub(crate) struct Usage {
 }
 
 impl Usage {
+    /// Windows that never came prove no requests, and keep earlier ones apart from other replicas' later ones.
+    pub(crate) fn after_unseen(mut self, windows: u64) -> Self {
+        let windows = windows.min(self.counts.len() as u64) as usize;
+        self.counts[..windows].fill(0);
+        self.counts.rotate_left(windows);
+        self
+    }
+
     pub(crate) fn after(mut self, window: &Resident, batch: f32) -> Self {
         // An older agent gives no totals, and only some of its windows.
         let work = window.work.filter(|_| !window.warming).unwrap_or_default();

@@ -184,6 +184,29 @@ fn traffic_that_goes_to_one_replica_after_another_is_not_added_up() {
 }
 
 #[test]
+fn traffic_from_before_a_hosts_silence_is_not_added_to_what_took_its_place() {
+    for silence in 1..12 {
+        let mut world = World::new(2, 4.0);
+        let busy = Program { cores: 0.1, ..HEALTHY };
+        world.accept(&promising(1000, "replicas = 2"));
+        let proven = |world: &World| world.survey().capacity(world.job("web"))?.proven;
+        let is_true = |world: &World| {
+            assert!(proven(world) <= Some(100.0), "{:?} after {silence} s", proven(world));
+        };
+        for host in ["h2", "h1"] {
+            world.on_host = [(host.into(), busy)].into();
+            world.run_checking(40, is_true);
+        }
+        world.on_host = [("h2".into(), busy)].into();
+        world.silent.insert("h1".into());
+        world.run_checking(silence, is_true);
+        world.silent.clear();
+        world.run_checking(20, is_true);
+        assert_eq!(proven(&world), Some(100.0));
+    }
+}
+
+#[test]
 fn a_changed_program_is_sized_by_the_old_one_but_neither_refused_nor_proven_by_it() {
     let mut world = measured(1, 32.0, NODE);
     world.programs.clear();
