@@ -166,6 +166,32 @@ def a_window_that_vanishes(h: History) -> None:
     del x["windows"][-20]
 
 
+def roll_up(h: History, full_after: float, less: int = 0) -> None:
+    """Joins 60 seconds of a final answer. All servers' disks are full that long after them, and at no other time."""
+    x = middle(h["latency"], lambda x: x["final"] and x["step"] == 1)
+    first, minute = x["windows"][-100], x["windows"][-100:-40]
+    x["windows"][-100:-40] = [[first[0], 60, sum(w[2] for w in minute) - less, *first[3:]]]
+    x["t1"] = (t := first[0] + 60 + full_after) + 1
+    h["cond"] = [c for c in h["cond"] if c["what"] != "disk_full"]
+    h["cond"] += [dict(node=s, what="disk_full", o0=t, t0=t, t1=t + 1, o1=t + 1) for s in h["run"][0]["servers"]]
+
+
+@forgery("history", "latency", "cond")
+def seconds_rolled_up_with_room_on_the_disks(h: History) -> None:
+    roll_up(h, 200)
+    del h["cond"][1 - len(h["run"][0]["servers"]) :]
+
+
+@forgery("history", "latency", "cond")
+def the_last_minutes_rolled_up(h: History) -> None:
+    roll_up(h, 100)
+
+
+@forgery("monotone", "latency", "cond")
+def a_rollup_that_loses_requests(h: History) -> None:
+    roll_up(h, 200, less=12000)  # a minute of one replica
+
+
 @forgery("throttling_paced", "sample")
 def a_paced_hog_that_is_never_slowed(h: History) -> None:
     a_hog_that_is_never_slowed(h)
@@ -788,14 +814,13 @@ def unreachable_in_a_second_with_requests(h: History) -> None:
 
 @forgery("agreed", "old_counts")
 def a_server_that_answers_from_its_empty_disk(h: History) -> None:
-    x = middle(h["old_counts"], lambda x: x["counts"])
-    x["counts"] = {}
+    middle(h["old_counts"], lambda x: sum(w[2] for w in x["windows"]))["windows"] = []
 
 
 @forgery("agreed", "old_counts")
 def a_server_that_counts_a_copied_file_twice(h: History) -> None:
-    x = middle(h["old_counts"], lambda x: x["counts"])
-    x["counts"] = {second: 2 * n for second, n in x["counts"].items()}
+    for w in middle(h["old_counts"], lambda x: sum(w[2] for w in x["windows"]))["windows"]:
+        w[2] *= 2
 
 
 @forgery("agreed", "port_latency")

@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
 import task
 from record import AGENT, SILENT, Json, Record, Report
@@ -12,6 +13,12 @@ from checks.registry import Evidence, promise
 
 def touches(a: range, b: range) -> bool:
     return a.start < b.stop and b.start < a.stop
+
+
+def may_roll_up(r: Record, start: int, seconds: int, t: float) -> bool:
+    """Whether that window may have replaced its seconds by then. Most servers' disks must have been full, and the last two minutes stay."""
+    full = [c for c in r.during(r.run["servers"], ("disk_full",), 0, t) if start + seconds + 120 < c["o1"] + 5]
+    return seconds == 60 and any(2 * sum(c["o0"] < d["o1"] and d["o0"] < c["o1"] for d in full) > len(r.run["servers"]) for c in full)
 
 
 def exporters(r: Record, job: str) -> dict[int, Json]:
@@ -83,7 +90,8 @@ def counts(r: Record, bad: Report, overstated: Report = lambda text: 0, lost: Re
                     if abs(got / times[-(-q * count // 1000) - 1] - 1) > 0.011:
                         bad(f"{where}: p{q / 10:g} is {got}, truly {times[-(-q * count // 1000) - 1]}")
         if x["final"] and x["step"] == 1:
-            if gone := set(range(int(r.run["t"]) + 8, int(r.end) - 10)) - {w[0] for w in x["windows"]}:
+            kept = {s for w in x["windows"] if w[1] == 1 or may_roll_up(r, w[0], w[1], x["t1"]) for s in range(w[0], w[0] + w[1])}
+            if gone := set(range(int(r.run["t"]) + 8, int(r.end) - 10)) - kept:
                 lost(f"{x['via']} lacks {len(gone)} windows, from +{min(gone) - r.run['t']:.0f} to +{max(gone) - r.run['t']:.0f} s")
     return (
         len(exact),
@@ -230,7 +238,9 @@ def misdated(r: Record, bad: Report) -> Evidence:
     crashes = r.during({t["host"] for t in tasks.values()}, ("down", "reboot"), 0, r.end)
     for kind, job in (("latency", "counter"), ("port_latency", "x-timed")):
         periods: list[range] = []
-        for p in sorted((range(min(a.start, b.start), max(a.stop, b.stop)) for a, b in r.misdated(job)), key=lambda p: p.start):
+        steps = [range(min(a.start, b.start), max(a.stop, b.stop)) for a, b in r.misdated(job)]
+        minutes = {range(w[0], w[0] + w[1]) for x in r.h[kind] if x["final"] and x["step"] == 1 for w in x["windows"] if w[1] > 1}
+        for p in sorted(steps + [m for m in minutes if any(touches(m, p) for p in steps)], key=lambda p: p.start):
             if periods and touches(periods[-1], p):
                 periods[-1] = range(periods[-1].start, max(periods[-1].stop, p.stop))
             else:
@@ -289,6 +299,7 @@ def coverage_returns(r: Record, bad: Report) -> Evidence:
                 w
                 for w in x["windows"]
                 if r.run["t"] + 12 < w[0] < r.end - 15
+                and w[1] == 1
                 and not r.during(hosts, (*AGENT, "disk_full"), w[0] - 6, w[0] + 5)
                 and not r.during(hosts, ("reboot", "tasks_emptied"), w[0] - 25, w[0])
                 and not any(wiped(r, host, w[0]) for host in hosts)
@@ -310,6 +321,12 @@ def coverage_returns(r: Record, bad: Report) -> Evidence:
     return n, f"{n} settled windows, away from any fault of their agents"
 
 
+def filled(windows: list[list[int]], seconds: Iterable[int]) -> dict[range, int]:
+    """Each window's count, and 0 for each of those seconds that is in none."""
+    counts = {range(w[0], w[0] + w[1]): w[2] for w in windows}
+    return counts | {range(s, s + 1): 0 for s in set(seconds).difference(*counts)}
+
+
 @promise("a count that was shown never falls", 500)
 def monotone(r: Record, bad: Report) -> Evidence:
     n = 0
@@ -321,11 +338,10 @@ def monotone(r: Record, bad: Report) -> Evidence:
         for x in r.h[kind]:
             if not x["final"] or x["step"] != 1:
                 continue
-            final = Counter({w[0]: w[2] for w in x["windows"]})
             n += len(shown)
-            for start, count in shown.items():
-                if final[start] < count:
-                    bad(f"{job} {r.at(start)} was shown as {count}, and ends as {final[start]} on {x['via']}")
+            for span, final in filled(x["windows"], shown).items():
+                if final < (count := sum(shown[s] for s in span)):
+                    bad(f"{len(span)} s of {job} {r.at(span.start)} were shown as {count}, and end as {final} on {x['via']}")
     return n, f"{n} seconds read early and again at the end"
 
 
@@ -336,16 +352,17 @@ SPOILING = ("old_disk", "empty_disk", "replace_server", "crash_in_catch_up")
 def agreed(r: Record, bad: Report) -> Evidence:
     """An answer has no less than any that ended before it began, whichever servers gave them. `counts` and `port_counts` judge the final answers."""
     for kind, job in (("latency", "counter"), ("port_latency", "x-timed")):
-        answers: list[Json] = [dict(x, counts={w[0]: w[2] for w in x["windows"]}) for x in r.h[kind] if x["step"] == 1]
-        old = (x for x in r.h["old_counts"] if x["job"] == job)
-        answers += [dict(x, counts={s: x["counts"].get(str(s), 0) for s in range(x["start"], x["end"])}) for x in old]
-        shown: dict[int, tuple[int, str]] = {}
+        answers = [x for x in r.h[kind] if x["step"] == 1] + [x for x in r.h["old_counts"] if x["job"] == job]
+        shown: Counter[range] = Counter()
         for _, has_ended, i in sorted((x[t], t == "t1", i) for i, x in enumerate(answers) for t in ("t0", "t1")):
             x = answers[i]
-            if has_ended:
-                shown |= {s: (n, x["via"]) for s, n in x["counts"].items() if n > shown.get(s, (0,))[0]}
-            elif fallen := {round(s - r.run["t"]): (n, *shown[s]) for s, n in x["counts"].items() if n < shown.get(s, (0,))[0]}:
-                bad(f"{x['via']} has less of {job} than was shown before {r.at(x['t0'])}; by second, its count, the earlier and that server: {fallen}")
+            for span, count in filled(x["windows"], range(x.get("start", 0), x.get("end", 0))).items():
+                if has_ended:
+                    shown[span] = max(shown[span], count)
+                elif count < (before := max(shown[span], sum(shown[range(s, s + 1)] for s in span))):
+                    bad(
+                        f"{x['via']} has {count} of {job} in the {len(span)} s from +{span.start - r.run['t']:.0f} s {r.at(x['t0'])}, after {before} were shown"
+                    )
         finals = {x["via"]: {w[0]: w for w in x["windows"] if w[0] < r.end - 15} for x in answers if x.get("final")}
         for (a, first), (b, second) in itertools.combinations(finals.items(), 2):
             if differing := sorted(round(s - r.run["t"]) for s in {*first, *second} if first.get(s) != second.get(s)):

@@ -30,8 +30,8 @@ class AnswerClients(RouterClients):
         job, end = random.choice(["counter", "x-timed"]), random.randint(began, int(now()))
         status, body, t0 = self.attempt("read", "GET", f"/v1/jobs/{job}/latency?from={end - 20}&to={end}&step=1", via=via)
         if status == 200:
-            counts = {w["start"]: w["count"] for w in body["windows"] if w["count"]}
-            self.log("old_counts", job=job, via=via, t0=t0, t1=now(), start=end - 20, end=end, counts=counts)
+            windows = [[w["start"], w["seconds"], w["count"]] for w in body["windows"]]
+            self.log("old_counts", job=job, via=via, t0=t0, t1=now(), start=end - 20, end=end, windows=windows)
 
     def misses(self, job: str, start: int, end: int) -> int:
         status, body, t0 = self.attempt("read", "GET", f"/v1/report?job={job}&from={start}&to={end}", via=(via := random.choice(self.c.servers)))
