@@ -139,14 +139,14 @@ pub async fn remove_member(
         return Err(ApiError::no_quorum(format!("{} {COPYING}", replica.me.name)));
     }
     // A server that joins during an upgrade from release 0.5 gets no copy of that release's history.
-    if !replica.applied().keeps_manifest()
+    if replica.applied().manifest().awaits_import()
         && let Ok(server) = name.as_str().parse()
         && replica.history.may_have_only_copy(&server, LOOK_AGAIN).await
         && is_up().await
     {
         let message = format!(
             "{name} has the only copy of the latency history, which is imported once every server \
-             is upgraded; upgrade it before you remove it. To give the history up, stop it first"
+             is upgraded; remove it after that. To give the history up, stop it first"
         );
         return Err(Refusal::InUse(message).into());
     }
