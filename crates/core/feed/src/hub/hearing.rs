@@ -189,6 +189,11 @@ impl Hearing {
         Some(Hearsay { silence: now.since(heard), is_own: host.is_own_absence(), start: None })
     }
 
+    /// Whether the host is silent by its own fault.
+    pub(super) fn is_own_absence(&self, name: &HostName) -> bool {
+        self.hosts.get(name).is_some_and(Host::is_own_absence)
+    }
+
     /// The start of the host's agent that a peer hears now, if any.
     pub(super) fn told_start(&self, now: Mono, name: &HostName) -> Option<Incarnation> {
         let host = self.hosts.get(name)?;

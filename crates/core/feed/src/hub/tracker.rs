@@ -50,6 +50,8 @@ pub enum TrackerEvent {
 struct Host {
     /// Where it was last heard from, which start of it that was, and when.
     route: Option<(LinkId, Incarnation, Mono)>,
+    /// If that start ended a silence of the host's own: since when it has been heard, alone and without a gap.
+    alone_since: Option<Mono>,
     /// The assignment that it holds, or that is on its way to it.
     has: Option<(Incarnation, Version)>,
     sent_at: Mono,
@@ -121,13 +123,18 @@ impl Tracker {
         if let FromHost::Holding { can_move, via, .. } = message {
             self.hearing.handle_route(now, &name, can_move, via);
         }
-        if !name.is_gateway() {
-            self.hearing.handle_host(now, link, &name);
-        }
         let leading = self.is_leading();
         let settled = self.leading_since.is_some_and(|since| now.since(since) >= PUBLISHING);
         let host = self.hosts.entry(name.clone()).or_default();
-        host.route = Some((link, incarnation, now));
+        host.alone_since = match host.route.replace((link, incarnation, now)) {
+            Some((_, start, at)) if start == incarnation => {
+                host.alone_since.filter(|_| now.since(at) < SILENT_AFTER)
+            }
+            _ => self.hearing.is_own_absence(&name).then_some(now),
+        };
+        if !name.is_gateway() {
+            self.hearing.handle_host(now, link, &name);
+        }
         let theirs = host.published.as_ref().filter(|latest| latest.incarnation == incarnation);
         let answer = match (message, theirs) {
             (FromHost::Digest { sequence, echoes, digest }, _) => {
@@ -150,7 +157,8 @@ impl Tracker {
                 return leading.then_some(TrackerEvent::Request(Request::Report(report, held)));
             }
             (FromHost::Hello(mut hello), None) => {
-                let since = self.leading_since?;
+                // What it heard as a follower counts, or each election would begin the wait again.
+                let since = self.leading_since?.min(host.alone_since.unwrap_or(now));
                 match mem::take(&mut hello.may_be_copy)
                     .then(|| host.namesakes.judge(now, incarnation, since))
                 {

@@ -7,6 +7,7 @@ mod damage;
 mod fleet;
 mod overload;
 mod proxies;
+mod reboots;
 mod splits;
 mod times;
 mod windows;
