@@ -11,7 +11,7 @@ The leader holds that hello until the registered agent has been silent for 2.2 s
 
 **Test.** `a_copy_of_a_running_host_takes_no_part_but_a_rebooted_host_does` in `server/copied_host.rs`, and the test in the feed's `namesakes.rs`.
 
-**Cost.** A host joins up to about 3 s later if it reboots within 2.2 s, or just as a leader is elected. A restarted agent does not wait. A copy's first messages can withdraw the host's endpoints for a moment.
+**Cost.** A host joins up to about 3 s later if it reboots within 2.2 s, or just as a leader is elected [that did not see the reboot](FRE-5.md). A restarted agent does not wait. A copy's first messages can withdraw the host's endpoints for a moment.
 
 **Left.** A copy of a running machine's memory is not noticed, nor is a copy of a folder that only 0.4.0 has used.
 
