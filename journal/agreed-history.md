@@ -1,6 +1,6 @@
 # A history that servers agree on
 
-**State.** Servers run it, and the old history is deleted. At 50,000 hosts it [does not yet heal after a failover](the-agreed-history-at-scale.md). [What remains](#what-remains) lists the rest.
+**State.** Servers run it, and the old history is deleted. At 50,000 hosts it [still falls behind on separate machines](the-agreed-history-at-scale.md). [What remains](#what-remains) lists the rest.
 
 **Problem.** Up to release 0.5, each server counted every bundle by itself, and hosts kept a delta until all servers had it. A server that fell behind copied a peer's
 whole memory, and got the rest from hosts, unmerged. A resent second cost it about twenty times a live one, so at 50,000 hosts it

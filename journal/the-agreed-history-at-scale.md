@@ -1,7 +1,7 @@
 # The agreed history at 50,000 hosts
 
-**Result.** [The agreed history](agreed-history.md) carries a steady cell of 50,000 hosts, and a follower that was down catches up. **After a failover the windows were not exact within 90 s.**
-So the hour on separate machines was not run.
+**Result.** On one machine, with synthetic relays, [the agreed history](agreed-history.md) now heals in 15 s after a failover at 50,000 hosts. It does not heal after a minute's overload.
+**On separate machines it fell behind within a minute of full load, with no fault,** and the hour was given up. [The limit](#the-limit) is the cost of a seal on a leader of 8 cores.
 
 ## The test
 
@@ -47,9 +47,9 @@ A follower checks a second's files in 1 ms, and also decodes the bundles to watc
 **Wrong guess: that the books take 5 MB.** The benchmark's hosts call nothing. With 20 callees each, run 2 wrote 22 MB a second, most of it by our count the lives of calls, at 16 bytes each.
 They now take 6. In run 3 the largest files still had 24 to 58 MB, while hosts owed seconds.
 
-## Why the failover does not heal
+## Why the failover did not heal
 
-This is not traced. For all 90 s the hosts' CPU swung between 0.7 and 1.5 cores in each process, and the history grew by 8 MB a second, twice its steady rate. The likely cause:
+This was not traced. For all 90 s the hosts' CPU swung between 0.7 and 1.5 cores in each process, and the history grew by 8 MB a second, twice its steady rate. The likely cause:
 
 1. A new leader replays its inbox of 256 MiB, and echoes no probe while over 32 MiB wait. So the relays have hosts put their sketches off.
 2. The leader decodes, counts, seals and commits one after another, which leaves it little more than the hosts' own rate.
@@ -69,7 +69,22 @@ The two failovers' exact times were cut from the output. The last run was stoppe
 
 ## The fix, written again
 
-41d51704 has the same three changes, with tests. In one run on 20 CPUs the one-machine test passed all of its checks. Windows were exact 15.0 s after the killed leader's return, 7.0 s after a follower's, and 11.2 s after one with an empty folder.
+41d51704 has the same three changes. They were not measured apart. A seal's files and receipts are made when it is drafted, so what is counted during its commit belongs to the next.
+If another change takes a seal's place, the leader counts again from the bundle at which its last committed seal was *drafted*. Tests lose the lead at four points of two seals, and void a seal with a fence.
+
+Release builds ran `lab scale overload EVENTS --hosts 50000 --synthetic-relays 3 --batch-rate 20000 --within 90`. Times run from the event's end, which for an outage is the server's new start.
+
+| Run | Build | Machine | Seconds until windows are exact | Checks |
+|--:|---|---|---|---|
+| 5 | 41d51704 | 20 CPUs, shared with compilers | Void. The cell never filled, and a seal took up to 8 s to draft | Stopped |
+| 6 | 41d51704 | 20 CPUs of 32, with a few other tasks on them. Builds shared the disk | Failover 15.0; a follower's outage 7.0; an empty folder 11.2, for 70 s of history | Passed. All 1,201,993 batch tasks succeeded once |
+| 7 | 1084146c | The same | Failover 15.1; **`starve`: not within 90** | **Failed.** Some batch writes were also refused, with 4,096 waiting |
+
+After `starve` every host was fresh in 5.5 s, and a service was admitted in 16 s. But seals of 90 to 100 MB then took up to 29 s to commit, while the inbox stayed full.
+That was not traced. The three servers wrote to one busy disk, which may be the cause.
+
+Run 5 showed a flaw that the old loop had too. The time for counting ran from when a seal was due, so a seal that took 2 s to draft left none.
+Since 1084146c a backlog gets as long as the last draft took. It made no difference to the failover.
 
 ## The question for separate machines
 
@@ -78,6 +93,41 @@ And how long do admissions, a change of endpoints and the move from a paused rel
 
 One machine cannot say. Synthetic relays cannot be killed or paused, and send one merged bundle for 8,500 hosts. Hosts with connections and their relays need about 25 cores more.
 The smallest layout that has been steady is [the last hour's](an-hour-at-fifty-thousand.md), of 136 cores. It is needed for about 75 minutes.
+
+## The answer
+
+A release build of 1084146c ran `lab scale load --hosts 50000 --batch-rate 20000 --rate 20 --seconds 3600 --deploys --ended-jobs 250000` on that layout of AMD EPYC virtual machines, 2 ms apart.
+**It failed before its first fault, and was ended after three minutes of load.** The machines were held for 22 core-hours. No window was found wrong, but the final checks did not run.
+
+| Seconds of load | A seal: MB; seconds to draft | Inbox, MB | Oldest inexact second, s ago | Age p99, s | Batch tasks queued | The leader, GiB |
+|--:|---|--:|--:|--:|--:|--:|
+| 5 | 15; 1 | 19 | 0 | 2.2 | 28,000 | 4.8 |
+| 17 | 23; 2 | 0 | 9 | **6.2** | 119,000 | 5.1 |
+| 35 | 69; 2 | 258 | 26 | 2.8 | 163,000 | 5.2 |
+| 70 | 105; 2 | 185 | 63 | 2.7 | 452,000 | 5.7 |
+| 190 | 272; 4 | 87 | 184 | 2.9 | 1,257,000 | 7.1 |
+
+About 12,800 batch tasks ended a second. Admission's median was 30 to 84 ms. No change of endpoints was timed, and no relay was paused.
+**This is worse than [the earlier history](an-hour-at-fifty-thousand.md),** which held the same load on the same layout for 20 minutes, until a server restarted. The machines were not the same ones.
+
+## The limit
+
+1. **The leader's machine was full.** It was 5 to 13% idle. The server took 5.7 to 6.5 cores, and the network's tunnel and the kernel most of the rest. Other tenants took at most 6%.
+   In 8 s of `perf`, the threads of the history and the fleet's scans had 36% of the server's time, the API and the planner 29%, the relays' links 18% and Raft 13%.
+2. **One thread drafts each seal, and nothing is counted meanwhile.** Most drafts took 0.55 to 1 s in run 6, and 1 to 2 s here even before the batch work.
+   A seal walks the lives of every host whose last second has yet to be counted. At this size that seems to be most hosts at every seal: `Ledger::is_measured`, which only that walk calls there, took 0.23 cores in run 6.
+3. **Falling behind makes seals dearer.** Digests came late 15 s into the batch work, while the inbox was nearly empty, and relays had hosts put their sketches off.
+   Each second that a host owes is a debt in the books, and every seal writes the books whole. They grew to 239 MB, and a seal then took 7 to 8 s to draft and commit.
+   A seal holds at most 200,000 cells, and the backlog never shrank.
+
+**Wrong guess: that the benchmark's seal of 122 ms was the real one.** Its hosts are never late, and its lives are not read from a ledger.
+**Wrong guess: that a pass with synthetic relays would carry over.** That leader could take more than 8 CPUs, and had no tunnel, and six sources of bundles where the real cell has 24 relays under three.
+
+Next, in this order. None was tried.
+
+1. Write only the changes to the books, and the whole of them rarely. Then a seal's cost no longer grows with what hosts owe.
+2. Seal after a large cell's deltas have arrived, and not 0.6 s into the second. Most of the walk then goes.
+3. Encode a seal beside the counting, and not in its place.
 
 ## The three delays
 
