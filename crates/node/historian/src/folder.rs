@@ -76,6 +76,13 @@ impl Folder {
         self.held.lock().clone()
     }
 
+    /// Those, and the ones that it could not read.
+    pub(crate) fn on_disk(&self) -> BTreeSet<File> {
+        let mut all = self.held();
+        all.extend(self.unreadable.lock().iter());
+        all
+    }
+
     /// Returns once the files would outlast a power cut.
     pub(crate) fn store(&self, files: &[(File, Bytes)]) -> io::Result<()> {
         let result = self.write(files);

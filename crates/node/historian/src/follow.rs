@@ -168,7 +168,7 @@ impl<C: Cluster> Historian<C> {
         let pinned_now = Vec::from_iter(pinned.iter().filter_map(Weak::upgrade));
         drop(pinned);
         let in_use = BTreeSet::from_iter(pinned_now.iter().flat_map(|it| Manifest::files(it)));
-        let mut garbage = manifest.garbage(&held);
+        let mut garbage = manifest.garbage(&self.folder.on_disk());
         garbage.retain(|file| !in_use.contains(file));
         self.folder.remove(&garbage);
         manifest.wanted(&held).collect()

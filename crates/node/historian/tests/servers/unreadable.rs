@@ -2,6 +2,8 @@
 
 use std::{fs, os::unix::fs::symlink, path::PathBuf};
 
+use tailbound_history::Files;
+
 use crate::{
     EPOCH,
     rig::{Rig, eventually},
@@ -63,4 +65,28 @@ async fn the_only_copies_are_kept_and_serve_once_they_can_be_read_again() {
     }
     rig.until_whole(0).await;
     rig.assert_exact(0, seconds).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_is_dropped_before_its_copy_arrives_is_deleted() {
+    let mut rig = three_servers().await;
+    rig.report(20);
+    rig.until_confirmed().await;
+    rig.depose().await;
+    let (manifest, historian) = (rig.world.manifest.borrow().clone(), rig.historian(1).clone());
+    for index in [0, 1] {
+        let held = || rig.historian(index).folder().held();
+        eventually("every file", async || manifest.wanted(&held()).next().is_none()).await;
+    }
+    historian.folder().leave_to_log(u64::MAX / 2);
+    spoil(&rig, 1);
+    let books = manifest.files().next().unwrap();
+    historian.folder().read(books, 0..1).unwrap_err();
+    drop(manifest);
+
+    rig.elect(0).await;
+    eventually("a seal", async || rig.world.manifest.borrow().files().all(|it| it != books)).await;
+    historian.folder().leave_to_log(0);
+    let path = rig.servers[1].folder.path().join("history").join(books.to_string());
+    eventually("the file to go", async || fs::symlink_metadata(&path).is_err()).await;
 }
