@@ -166,14 +166,25 @@ def a_window_that_vanishes(h: History) -> None:
     del x["windows"][-20]
 
 
-def roll_up(h: History, full_after: float, less: int = 0) -> None:
+def roll_up(h: History, full_after: float, kind: str = "latency") -> Any:
     """Joins 60 seconds of a final answer. All servers' disks are full that long after them, and at no other time."""
-    x = middle(h["latency"], lambda x: x["final"] and x["step"] == 1)
+    x = middle(h[kind], lambda x: x["final"] and x["step"] == 1)
     first, minute = x["windows"][-100], x["windows"][-100:-40]
-    x["windows"][-100:-40] = [[first[0], 60, sum(w[2] for w in minute) - less, *first[3:]]]
+    x["windows"][-100:-40] = [[first[0], 60, sum(w[2] for w in minute), *first[3:]]]
     x["t1"] = (t := first[0] + 60 + full_after) + 1
     h["cond"] = [c for c in h["cond"] if c["what"] != "disk_full"]
     h["cond"] += [dict(node=s, what="disk_full", o0=t, t0=t, t1=t + 1, o1=t + 1) for s in h["run"][0]["servers"]]
+    return x["windows"][-41]
+
+
+def show_early(h: History) -> None:
+    """The clients have stopped in a run's last seconds, so a forgery there needs an earlier answer."""
+    h["latency"].append(copy.deepcopy(middle(h["latency"], lambda x: x["final"] and x["step"] == 1)) | dict(final=False))
+
+
+def calm_minute(h: History, kind: str) -> Any:
+    h["cond"], h["step"] = [], []
+    return roll_up(h, 200, kind)
 
 
 @forgery("history", "latency", "cond")
@@ -189,7 +200,25 @@ def the_last_minutes_rolled_up(h: History) -> None:
 
 @forgery("monotone", "latency", "cond")
 def a_rollup_that_loses_requests(h: History) -> None:
-    roll_up(h, 200, less=12000)  # a minute of one replica
+    show_early(h)
+    roll_up(h, 200)[2] -= 1
+
+
+@forgery("counts", "latency")
+def a_minute_of_spans_that_is_short_for_good(h: History) -> None:
+    minute = calm_minute(h, "latency")
+    minute[2], minute[4] = minute[2] - 1, 0
+
+
+@forgery("port_counts", "port_latency")
+def a_minute_of_requests_that_is_short_for_good(h: History) -> None:
+    minute = calm_minute(h, "port_latency")
+    minute[2], minute[4] = minute[2] // 2, 0
+
+
+@forgery("coverage_returns", "latency")
+def a_minute_that_stays_uncovered(h: History) -> None:
+    calm_minute(h, "latency")[4] = 0.99
 
 
 @forgery("throttling_paced", "sample")
@@ -322,9 +351,9 @@ def an_empty_covered_second_while_a_host_keeps_a_wrong_time(h: History) -> None:
     step = middle(h["step"], lambda s: s["fleet"] and s["by"] < 0)
     t0, t1 = step["o1"] - 1, step["o1"] + 20
     h["cond"] += [dict(node=host, what="unheard", o0=t0, t0=t0, t1=t1, o1=t1) for host in h["run"][0]["hosts"]]
-    for w in middle(h["port_latency"], lambda x: x["final"] and x["step"] == 1)["windows"]:
-        if t0 < w[0] < t0 + 8:
-            w[2], w[4] = 0, 1
+    windows = middle(h["port_latency"], lambda x: x["final"] and x["step"] == 1)["windows"]
+    for w in [w for w in windows if t0 < w[0] < t0 + 8 and w[1] == 1] or [middle([], bool)]:  # they may have been rolled up
+        w[2], w[4] = 0, 1
 
 
 @forgery("port_coverage", "port_latency", "cond")
@@ -356,6 +385,7 @@ def low_coverage_before_the_wrong_date_of_a_pause(h: History) -> None:
 
 @forgery("monotone", "latency")
 def a_count_that_falls(h: History) -> None:
+    show_early(h)
     full_window(h)[2] = 0
 
 

@@ -1,6 +1,7 @@
 """Checks of request counts, coverage and history."""
 
 import itertools
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
@@ -56,11 +57,11 @@ def counts(r: Record, bad: Report, overstated: Report = lambda text: 0, lost: Re
             bad(f"an export was rejected: {n}")
     (tasks, sent), steps = spans_sent(r), r.misdated("counter")
     crashes = r.during({t["host"] for t in tasks.values()}, ("reboot",), 0, r.end)
-    exact, short = set(), set()
+    exact, short, begun = set(), set(), min(t["first"] for t in tasks.values()) // task.TICKS + 3
     for x in r.h["latency"]:
         for start, seconds, count, errors, coverage, p50, p99, p999, most, over in x["windows"]:
             span = range(start, start + seconds)
-            if x["t0"] < span.stop or start < min(t["first"] for t in tasks.values()) // task.TICKS + 3:
+            if x["t0"] < span.stop or start < begun:
                 continue
             want, limit = [s for t in span for s in sent[t][0]], sum(sent[t][1] for t in span)
             where = f"window +{start - r.run['t']:.0f} ({seconds} s) on {x['via']}, asked {x['t0'] - start:.1f} s later {r.faults(start)}"
@@ -90,6 +91,11 @@ def counts(r: Record, bad: Report, overstated: Report = lambda text: 0, lost: Re
                     if abs(got / times[-(-q * count // 1000) - 1] - 1) > 0.011:
                         bad(f"{where}: p{q / 10:g} is {got}, truly {times[-(-q * count // 1000) - 1]}")
         if x["final"] and x["step"] == 1:
+            for start, seconds, count, *_ in (w for w in x["windows"] if w[1] > 1):  # a rollup has all that its seconds must have
+                sure = [s for s in range(start, start + seconds) if s >= begun and not any(s in true for true, _ in steps)]
+                least = sum(len(sent[s][0]) for s in sure if not any(c["o0"] - 3 < s + 1 and s < c["t0"] for c in crashes))
+                if count < least:
+                    bad(f"the minute from +{start - r.run['t']:.0f} s on {x['via']}: {count} of at least {least} spans for good")
             kept = {s for w in x["windows"] if w[1] == 1 or may_roll_up(r, w[0], w[1], x["t1"]) for s in range(w[0], w[0] + w[1])}
             if gone := set(range(int(r.run["t"]) + 8, int(r.end) - 10)) - kept:
                 lost(f"{x['via']} lacks {len(gone)} windows, from +{min(gone) - r.run['t']:.0f} to +{max(gone) - r.run['t']:.0f} s")
@@ -181,6 +187,10 @@ def port_counts(r: Record, bad: Report, overstated: Report = lambda text: 0) -> 
     (sure, maybe), steps = requests_sent(r), r.misdated("x-timed")
     exact, short, seen = set(), set(), set()
     for x in r.h["port_latency"]:
+        for start, seconds, count, *_ in (w for w in x["windows"] if x["final"] and w[1] > 1):  # a rollup has all that its seconds must have
+            dated = [s for s in range(start, start + seconds) if s >= min(sure, default=0) + 2 and not any(s in true for true, _ in steps)]
+            if count < (least := sum(not unwatched(r, q) and not wiped(r, q["host"], s) for s in dated for q in sure.get(s, []))):
+                bad(f"the minute from +{start - r.run['t']:.0f} s on {x['via']}: {count} of at least {least} requests for good")
         for start, seconds, count, errors, coverage, p50, p99, p999, most, over in x["windows"]:
             if x["t0"] < start + seconds or start < min(sure, default=0) + 2 or start + seconds > r.end:
                 continue
@@ -295,11 +305,11 @@ def coverage_returns(r: Record, bad: Report) -> Evidence:
         for x in r.h[kind]:
             if not x["final"] or x["step"] != 1:
                 continue
+            minutes = [w for w in x["windows"] if w[1] > 1]  # their seconds stand in as covered, with unknown counts
             calm = [
                 w
-                for w in x["windows"]
+                for w in [w for w in x["windows"] if w[1] == 1] + [[s, 1, math.inf, 0, 1] for m in minutes for s in range(m[0], m[0] + m[1])]
                 if r.run["t"] + 12 < w[0] < r.end - 15
-                and w[1] == 1
                 and not r.during(hosts, (*AGENT, "disk_full"), w[0] - 6, w[0] + 5)
                 and not r.during(hosts, ("reboot", "tasks_emptied"), w[0] - 25, w[0])
                 and not any(wiped(r, host, w[0]) for host in hosts)
@@ -315,6 +325,10 @@ def coverage_returns(r: Record, bad: Report) -> Evidence:
                 away = [c for c in r.during(hosts, ("down", "stopped", "paused"), 0, r.end) if c["what"] != "paused" or c["o1"] - c["o0"] > 5]
                 calm = [w for w in calm if not any(c["o0"] <= w[0] < c["o1"] + max(10, c["o1"] - c["o0"]) + 2 for c in away)]
             n += len(calm)
+            for start, seconds, _, _, covered, *_ in minutes:  # any other second may have no coverage, and twice the tasks
+                whole = sum(start <= w[0] < start + seconds and not any(last_reported(r, host, w[0]) for host in hosts) for w in calm)
+                if covered < whole / (2 * seconds - whole):
+                    bad(f"{job} on {x['via']}: the minute from +{start - r.run['t']:.0f} s stays at {covered}, with no agent away in {whole} s of it")
             low = [w[0] for w in calm if w[4] < 1]
             if low := [round(t - r.run["t"]) for t in low if t - 1 in low or t + 1 in low or not any(last_reported(r, host, t) for host in hosts)]:
                 bad(f"{job} on {x['via']}: coverage stays below 1 at +{low}, with no agent away")
