@@ -30,6 +30,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Latency history on disk](history-on-disk.md)
 - [Telemetry through a power cut](durable-telemetry.md)
 - [A history that servers agree on](agreed-history.md), and [at 50,000 hosts](the-agreed-history-at-scale.md)
+- [Promises that the agreed history had weakened](history-promises-restored.md)
 - [When the servers' clocks step](repeated-seconds.md)
 
 ## Finding and throttling harmful work
@@ -211,3 +212,4 @@ An essay is true of the time when it was written, and a later one may replace it
 
 - [A fresh reading](review.md)
 - [New users' trials](new-user-trial.md)
+- [A trial of the agreed history and the upgrade to it](history-trial.md)
