@@ -227,3 +227,63 @@ One whole run with those fixes and all drills, on six quiet CPUs. It had 115 fau
 | `batch` | A task was killed by signal 9 before it ran, as its host's keeper was to be killed | The checker. That host alone never lost its keeper. A task has the keeper's command line until it starts, so the fault most likely killed the task | The fault takes the oldest such process. No run has tried that |
 | `minority` | A `restart` got 400, since the job's latest version had failed and was being rolled back | The checker's client takes `failed` for the end of a rollout, and the check allows no 400. The manual does not name this refusal | Open. The check stands |
 | `miss_bounds` | Two periods had a coverage of 1, and a most of 400 misses where none had missed | Probably the check. Both begin as a rebooted host's only replica starts, and 400 is what one unreachable second adds. The record lacks `unreachable_seconds` | Open. The check stands |
+
+## What became of those three
+
+| Check | Outcome |
+|---|---|
+| `batch` | It held in every run below |
+| `minority` | We had blamed the client, but the refusal was the product's. After a failed restart, a rollback and another restart deploy the same program, so f691650d accepts the restart. The check is unchanged |
+| `miss_bounds` | Replaced. The manual adds twice an unreachable second's traffic to the most, and the check wanted equal bounds at any full coverage. It now allows that much, and only for seconds with no request. We read this from the code, since the record was gone |
+
+## Runs with the agreed history
+
+These are the first runs with the [agreed history](agreed-history.md), chains and the new gateway. A model that had written none of the product made them, with debug builds and three servers.
+Each had six CPUs to itself, while the machine's other CPUs ran builds and tests.
+
+| Seed | Program | Faults | Forgeries caught | Result |
+|---|---|--:|--:|---|
+| 445749 | 082facc4 | 104 | 133 of 133 | **Failed** `proven_rates` and `live_endpoints` |
+| 631081 | 082facc4 | 108 | 138 of 138 | **Failed** `deploys`, and `history`, `monotone` and `agreed` for one cause |
+| 799692 | 4b575ee9 with cbd6d667, 4022657d and 41d51704 merged | 111 | 137 of 138 | **Failed** `unanswered` and `endpoints`, and four checks for the same rollup |
+
+| Seed | Check | What it saw | Cause | Outcome |
+|---|---|---|---|---|
+| 445749 | `proven_rates` | A service that was sent 20 requests a second was proven at 26, after two of its hosts had rebooted in turn | **The product.** Each replica's last eight windows were taken for the same seconds, but a silent host sends none. Its earlier traffic was added to the traffic that had moved from it | Fixed, with a seeded test. A whole second with no window counts as empty |
+| 445749 | `live_endpoints` | A dead replica was listed for 14 s. Its host had rebooted without a quorum, and all servers then restarted | **The product:** [FRE-5](bugs/FRE-5.md) | Open. The check stands |
+| 631081 | `history`, `monotone`, `agreed` | The first minute's seconds were gone, after all servers' disks had been full for 7 s | The checks. The minute had been rolled up, as the manual allows on a short disk, and the checks knew only seconds | [Replaced](#checks-that-know-rollups). Judged again, the record passes them |
+| 631081 | `deploys` | A host was empty after 99.7 s of a drain, and not yet `drained` at the limit of 100 s | We found no bug. Four outages of 3 to 8 s each made the drain wait again, its last job stops one replica at a time, and the agent was killed during the last stop | The check stands, so the run counts as failed. We did not verify each wait's length |
+| 799692 | `history`, `monotone`, `agreed`, `misdated` | The same rollup. The run had begun before the checks were replaced | The checks | Judged again, the record passes them |
+| 799692 | `unanswered` | A `plan` reached a follower 0.08 s before that server was cut off, and had no answer after 6.5 s | A follower waits 10 s for the leader's answer to a plan. The manual gives no time for a plan, and the check takes every POST for a write | Open. The check stands, and nothing was written |
+| 799692 | `endpoints` | Two of three replicas were listed for about a second. Two hosts' measurements were 2.9 to 3.6 s old, as the relays were paused in turn just after all servers had restarted | **Most likely the product:** hosts stayed with a paused relay, as in CK-20. We did not read their logs | Open. The check stands |
+
+The forgery that 799692 missed had dropped a replica during a rollout, while two others were on a silent host. `endpoints` wants only three replicas accounted for, so it is blind then. The forgery now avoids such times.
+
+Two more checks changed, and no failure led to either.
+
+| Check | Change |
+|---|---|
+| `agreed` | New. The clients had read only the last 14 s during the faults, so a server that answered from an empty disk would have been noticed only if it still did at the end. Each server is now asked for earlier periods throughout |
+| `counts` | It no longer excuses spans that are lost when an agent and all servers crash together |
+
+### Checks that know rollups
+
+The manual says that "the oldest detail is dropped" when most servers are short of disk, that "the last few minutes always stay", and that "rollups keep exact counts".
+So `history` accepts a 60 s window only if most servers' disks were full at once, two minutes or more after it. `monotone` and `agreed` want it to hold all that its seconds had shown.
+
+A second model read the changed checks. It accepted `miss_bounds` and `history` as looser but bounded. The manual's words for the first are that the most "adds ... every request of a second that was unreachable", at "at most twice the mean traffic".
+It rejected two changes: `coverage_returns` skipped minutes, and `counts` passed a minute that was short for good.
+
+Now a minute must hold every span and request that its seconds had to hold. Its coverage must be 1 if no fault touched it, and otherwise at least that of its calm seconds, with the others uncovered and at twice the tasks.
+That is weaker than judging each second, which a rollup no longer allows. Three new forgeries fail these checks, which have had no second reader in this form.
+To judge 631081 and 799692 again, we inferred the lengths of the windows in their reads of earlier periods, which those records lack.
+
+### Runs on shared CPUs
+
+These partial runs tried the checker itself, on CPUs that builds were using at a load of 70 or more. They cannot judge throttling or batch work, since best-effort tasks get only idle CPU. We did not trace their failures beyond that.
+
+| Seed | Program | Purpose | Result |
+|---|---|---|---|
+| 1 | 082facc4 | Three checkers side by side, with 6 faults | Every check held. One forgery was missed, probably since it changed a second that no client had read. That is mended |
+| 2 | 082facc4 | The same | **Failed** `throttling`: a hog kept 59% of its use, having had 12% of a CPU. The same forgery and `holding_in_a_breach` were missed |
+| 3 | That of 799692 | Full disks as the last of the servers' faults, with 73 faults in all | Two minutes were rolled up, and the history's checks held. **Failed** `throttling` and `floor_ends`, with hogs at under 0.1% of a CPU, and `batch` and `tokens`, with jobs that never ran. Of four missed forgeries, three are mended, and `two_replicas_down_at_once` is not traced |

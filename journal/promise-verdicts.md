@@ -359,5 +359,5 @@ These rows of [the list](../tests/checker/promises.md) no longer matched the man
 | Z6 | One limit of 10,000 requests | A limit for each kind, of which reads have 4,000 | Different |
 | J16 | No task is killed for another batch task | One is when a team takes back its share | Weaker, since teams came |
 | R11 | Best-effort callers get at most three quarters of a router's connections | Committed callers keep a share, for which the manual gives no number | Less exact |
-| L16 | Windows arrive about 2 s late after a relay's death | The manual of 082facc4 says 5 s | Kept as it was |
+| L16 | Windows arrive about 2 s late after a relay's death | The agreed history made that 5 s. It is [2 s again](history-promises-restored.md), but 4 s where relays carry 1,000 hosts | Weaker in large cells |
 | U18, U25 | The dashboard's 8 s, its cut lists and its unknown figures | The shorter manual leaves them out | Kept as they were |

@@ -261,7 +261,11 @@ def a_healthy_replica_unlisted_beside_a_silent_host(h: History) -> None:
     def during(x: Json) -> bool:
         return any(c["node"][0] == "w" and c["what"] in SILENT and c["t0"] + 3 < x["t0"] < c["t1"] for c in h["cond"])
 
-    for x in [x for x in h["endpoints"] if during(x) and len(x["tasks"]) < 3] or [middle([], bool)]:
+    def has_no_spare(x: Json) -> bool:  # in a rollout the check wants only three of the replicas accounted for
+        return sum(p["job"] == "web" and p["t"] < x["t0"] < p["last"] for p in procs) <= 3
+
+    procs = Record(h).procs.values()
+    for x in [x for x in h["endpoints"] if during(x) and len(x["tasks"]) < 3 and has_no_spare(x)] or [middle([], bool)]:
         x["tasks"] = dict(list(x["tasks"].items())[1:])
 
 
