@@ -1,6 +1,6 @@
 # New users' trials
 
-All four trials were model-run, not a person's.
+All five trials were model-run, not a person's.
 
 ## Moving a real service
 

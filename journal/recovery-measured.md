@@ -1,6 +1,8 @@
 # Measuring recovery
 
-[The manual](../docs/capacity.md#timing-a-recovery) has the method. This page has the runs, all of builds before 0.5.0, and how far the events are tested.
+[The manual](../docs/capacity.md#timing-a-recovery) has the aims and the command. This page has the runs, all of builds before 0.5.0, and how far the events are tested.
+
+Each event gets three servers, three relays and six hosts, as real processes. An open-loop client follows the endpoints and never retries. A promise holds from the end of its last bad second, if 16 good seconds follow.
 
 ## The latest runs
 
