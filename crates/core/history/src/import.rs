@@ -32,6 +32,8 @@ pub struct Counted {
     pub sequences: Vec<Range<u64>>,
     /// The latest of the seconds that those closed.
     pub closed: Vec<u64>,
+    /// What it listed for the last of those.
+    pub jobs: Vec<JobId>,
 }
 
 /// A piece of an old history.
@@ -67,7 +69,7 @@ pub(crate) struct Imported {
 pub struct Import {
     has_begun: bool,
     slices: Vec<(Tier, u64, Bytes)>,
-    holes: Charges,
+    charges: Charges,
     /// The files of the last draft.
     drafted: Vec<File>,
 }
@@ -93,7 +95,7 @@ impl Import {
     }
 
     fn add_hole(&mut self, job: JobId, seconds: Range<u64>, tasks: u64) {
-        let hole = self.holes.0.entry((job, seconds)).or_default();
+        let hole = self.charges.holes.entry((job, seconds)).or_default();
         *hole = hole.saturating_add_unsigned(tasks);
     }
 
@@ -110,9 +112,7 @@ impl Import {
                 .iter()
                 .map(|(tier, start, it)| (*tier, *start, name(it.clone())))
                 .collect(),
-            holes: Charges(self.holes.0.clone())
-                .into_block()
-                .map(|(span, it)| (span, name(it.finish()))),
+            holes: self.charges.clone().into_block().map(|(span, it)| (span, name(it.finish()))),
         };
         self.drafted = files.iter().map(|(file, _)| *file).collect();
         Draft::new(Change { number, edit: Edit::Import(imported) }, files)
@@ -133,6 +133,11 @@ impl Manifest {
     /// Whether nothing has been sealed yet, so that a leader must first import the history that it has stored.
     pub fn awaits_import(&self) -> bool {
         self.progress.until == 0
+    }
+
+    /// Whether it goes on from an old history.
+    pub fn was_imported(&self) -> bool {
+        self.progress.first == Some(0)
     }
 
     pub(crate) fn import(&mut self, Imported { is_first, slices, holes }: &Imported) {

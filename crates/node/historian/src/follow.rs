@@ -95,8 +95,7 @@ impl<C: Cluster> Historian<C> {
         self.aside(move |this| {
             let mut saved = this.saved.lock();
             if saved.as_ref() != Some(&manifest) && this.folder.save(&manifest).is_ok() {
-                *saved = Some(manifest);
-                this.remove_imported();
+                this.remove_imported(saved.insert(manifest));
             }
         })
         .await;
@@ -105,9 +104,7 @@ impl<C: Cluster> Historian<C> {
     /// Its disk may be empty, old or damaged, and nothing but reading it all would tell.
     async fn arrive(self: &Arc<Self>) {
         for file in self.folder.held() {
-            while self.aside(move |this| this.folder.load(file)).await.is_err() {
-                sleep(RETRY).await;
-            }
+            drop(self.aside(move |this| this.folder.load(file)).await);
         }
         // Later files reach a majority without counting on an earlier start of this server.
         let mut needed = BTreeSet::from_iter(self.pin().files());

@@ -191,7 +191,7 @@ fn a_server_that_hears_a_new_agent_first_does_not_doubt_the_second_in_which_it_l
     let windows = fleet.latency(JOB, last - 4..last + 2, 1);
     assert_eq!(
         Vec::from_iter(windows.iter().map(|it| it.coverage)),
-        [1.0, 1.0, 1.0, 1.0, 2.0 / 3.0, 2.0 / 3.0]
+        [1.0, 1.0, 1.0, 1.0, 0.5, 0.5]
     );
 }
 
@@ -227,10 +227,11 @@ fn a_task_that_ends_on_one_host_does_not_stand_in_for_that_of_a_silent_one() {
     let last = fleet.second() - 1;
     fleet.run(1000);
     fleet.hosts[0].feed.push_sketches(fleet.now, Some(last + 1), Vec::new());
-    fleet.run(500);
-    fleet.run(3000);
-    let window = fleet.latency(JOB, last..last + 1, 1).remove(0);
-    assert_eq!((window.sketch.count(), window.coverage), (PER_HOST, 0.5));
+    for wait in [500, 3000] {
+        fleet.run(wait);
+        let window = fleet.latency(JOB, last..last + 1, 1).remove(0);
+        assert_eq!((window.sketch.count(), window.coverage), (PER_HOST, 0.5));
+    }
 }
 
 #[test]
@@ -275,7 +276,7 @@ fn a_task_that_started_just_before_an_outage_is_missed_while_its_agent_is_away()
         steady(&mut fleet, 120);
         let windows = fleet.latency(JOB, gone..gone + 20, 1);
         let coverage = Vec::from_iter(windows.iter().map(|it| it.coverage));
-        assert_eq!(coverage, [&[0.5; 8][..], &[2.0 / 3.0], &[1.0; 11]].concat(), "{outage} s");
+        assert_eq!(coverage, [&[0.5; 9][..], &[1.0; 11]].concat(), "{outage} s");
     }
 }
 
