@@ -142,3 +142,38 @@ The code was frozen, so these were left, and the manual now tells of the first t
 | The walk-through's own job: its `GET /ready` pattern "matches no span or request" | The pattern is needless, since the agent's checks never count. The examples should drop it |
 | `why`: a new 60 s disk writer "wants 0.2 cores for about 10.2 s" | The only finished runs were of a 10 s computing job, with the same program and other arguments |
 | `status`: `running` and `holding`, with "version 1 failed" below | The first version could not start, was repaired on the host, and had since been logged as rolled out |
+
+## Release 0.6.0 from the manual
+
+A model made the fifth trial, with a fresh clone and the release program of 082facc4. It used `tailbound dev` as root and as an ordinary user, and a cluster installed from the package in three network namespaces.
+It opened the source only after each finding. The load average was 40 to over 130 on 32 cores, so nothing was timed.
+
+It departed from the manual in four ways. There was no systemd, so each unit's command was run with its `.env` file. `runuser` stood in for `sudo`, and `tar` for `rsync`.
+The tutorial's service ran without OpenTelemetry's launcher. Task folders were in memory, so the tutorial's disk writer harmed nothing and was not throttled.
+
+| Task | Result |
+|---|---|
+| The README's demo | It built from the clone, and ran to the end three times. With task folders on the disk it met its target in 21 of 40 seconds, and missed it before any batch work began. With them in memory it met it in 39 as root, where the disk writer was killed at its `memory`, and in 40 as an ordinary user |
+| Installing | `cargo install --git` and the package both built and installed. The three-machine cluster came up as the manual says. `cargo install --path` was stopped to save CPU, and `cargo test --workspace` was not run |
+| The tutorial | Every step worked. Of 28,090 requests, 81 failed, all while the cache's host was drained. A drain of another host failed none of 5,297 |
+| A new service with a promise | It was `holding` after 20 s. A slow route broke the promise, and `why` named the route |
+| A pipeline | A schedule ran two jobs in order. After a failure, `apply` ran the fixed job and the skipped one |
+| A volume, a secret and a TLS route | The data survived a restore of the cluster and a move. The log masked the secret |
+| A backup | A restore kept the earlier jobs running and dropped the later one. A rehearsal and a rescue token worked |
+| `watch` | It exited with 0, 4 and 2, for a fast service, a slow one and a closed port |
+| `import` | A Compose file with two services, a mounted file and a secret ran unedited |
+
+### What the manual had wrong
+
+| What happened | Change |
+|---|---|
+| The README called root optional, but without it the quick start's promise was `unmeasured`. As root it stayed on `probation`, since nothing sent traffic | The quick start runs as root, and sends 15 s of load. It then ends `holding` |
+| An ordinary user's commands do not find root's `dev` cluster | The README, the tutorial and the page on commands say so |
+| The tutorial said that no step fails a request, just after a step that can | Corrected |
+| The steps for a reboot began with `drain --wait`, which does not return while a replica with volumes stays | The page says what to do then |
+
+### What it left open
+
+- `report` blamed the failed requests of the cache's drain on the service's rollback, which had finished 5 s earlier. No cause covers a drain, and the manual now says so.
+- For 600 requests a second, `capacity --rate` estimated 6 replicas and `forecast` 8. The cause was not traced.
+- After 28,000 requests that each used the cache, `status` said that no calls to it had been counted. The service keeps its connections, and over `tcp` a connection is one call.
