@@ -1,6 +1,6 @@
 # The agreed history at 50,000 hosts
 
-**Result.** On one machine, with synthetic relays, [the agreed history](agreed-history.md) now heals in 15 s after a failover at 50,000 hosts. It does not heal after a minute's overload.
+**Result.** On one machine, with synthetic relays, [the agreed history](agreed-history.md) now heals in 15 s after a failover at 50,000 hosts. After a minute's overload it heals at 20,000 hosts, but not at 50,000.
 **On separate machines it fell behind within a minute of full load, with no fault,** and the hour was given up. [The limit](#the-limit) is the cost of a seal on a leader of 8 cores.
 
 ## The test
@@ -79,8 +79,9 @@ Release builds ran `lab scale overload EVENTS --hosts 50000 --synthetic-relays 3
 | 5 | 41d51704 | 20 CPUs, shared with compilers | Void. The cell never filled, and a seal took up to 8 s to draft | Stopped |
 | 6 | 41d51704 | 20 CPUs of 32, with a few other tasks on them. Builds shared the disk | Failover 15.0; a follower's outage 7.0; an empty folder 11.2, for 70 s of history | Passed. All 1,201,993 batch tasks succeeded once |
 | 7 | 1084146c | The same | Failover 15.1; **`starve`: not within 90** | **Failed.** Some batch writes were also refused, with 4,096 waiting |
+| 8 | 1084146c, with **20,000 hosts** and `--batch-rate 8000` | 26 CPUs shared with other work, at a load of 25 to 42 | Failover 2.1; outage 3.7; an empty folder 11.8, for 62 s of history; `starve` 23.7 | Passed. All 1,044,273 batch tasks succeeded once |
 
-After `starve` every host was fresh in 5.5 s, and a service was admitted in 16 s. But seals of 90 to 100 MB then took up to 29 s to commit, while the inbox stayed full.
+After run 7's `starve` every host was fresh in 5.5 s, and a service was admitted in 16 s. But seals of 90 to 100 MB then took up to 29 s to commit, while the inbox stayed full.
 That was not traced. The three servers wrote to one busy disk, which may be the cause.
 
 Run 5 showed a flaw that the old loop had too. The time for counting ran from when a seal was due, so a seal that took 2 s to draft left none.
