@@ -100,7 +100,7 @@ The synthetic hosts vouch for their seconds at once. Real ones send many vouches
 | Save the manifest every minute, for restores | Its books would be deleted within a second, and lost books refuse a day of resends | It is saved every 5 s and at a stop, and its files stay until the next |
 | Garbage is deleted from the start | A folder from another epoch has higher terms, which would make a new draft look overtaken | Nothing is deleted before the fence, and then all that the manifest does not name |
 | A short disk sets the limit to what it can hold | Another program that filled the disk would delete the whole history | The limit becomes the size that the history had when the disk ran short |
-| Probes follow the leader's place in its inbox | A slow sync would have a small cluster's hosts put their sketches off | The leader stops echoing them only when 32 MiB wait |
+| Probes follow the leader's place in its inbox | A slow sync would have a small cluster's hosts put their sketches off | The leader stops echoing them only when 32 MiB wait, and [later](the-agreed-history-at-scale.md#the-fix-written-again) 192 |
 
 ## What remains
 
