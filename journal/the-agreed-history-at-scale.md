@@ -130,6 +130,11 @@ Next, in this order. None was tried.
 2. Seal after a large cell's deltas have arrived, and not 0.6 s into the second. Most of the walk then goes.
 3. Encode a seal beside the counting, and not in its place.
 
+## The question at 20,000 hosts
+
+The manual tells users to keep a cell to 20,000 hosts, on the strength of the test with synthetic relays. The run above shows that such a pass does not carry over to a whole cell.
+Does a whole cell of 20,000 hosts hold for an hour, with deploys and five faults? That takes the same servers, three top relays of 2 cores, five machines of hosts and one for the clients: 74 cores.
+
 ## The three delays
 
 | Delay | Change | Measured |
