@@ -216,6 +216,23 @@ def a_minute_of_requests_that_is_short_for_good(h: History) -> None:
     minute[2], minute[4] = minute[2] // 2, 0
 
 
+def double_the_first_minute(h: History, kind: str) -> None:
+    h["step"] = []
+    x = middle(h[kind], lambda x: x["final"] and x["step"] == 1)
+    first = next(w for w in x["windows"] if w[2])
+    x["windows"] = [[first[0], 60, 2 * sum(w[2] for w in x["windows"] if 0 <= w[0] - first[0] < 60), *first[3:]]]
+
+
+@forgery("counts", "latency")
+def a_first_minute_of_spans_that_counts_twice(h: History) -> None:
+    double_the_first_minute(h, "latency")
+
+
+@forgery("port_counts", "port_latency")
+def a_first_minute_of_requests_that_counts_twice(h: History) -> None:
+    double_the_first_minute(h, "port_latency")
+
+
 @forgery("coverage_returns", "latency")
 def a_minute_that_stays_uncovered(h: History) -> None:
     calm_minute(h, "latency")[4] = 0.99

@@ -96,6 +96,10 @@ def counts(r: Record, bad: Report, overstated: Report = lambda text: 0, lost: Re
                 least = sum(len(sent[s][0]) for s in sure if not any(c["o0"] - 3 < s + 1 and s < c["t0"] for c in crashes))
                 if count < least:
                     bad(f"the minute from +{start - r.run['t']:.0f} s on {x['via']}: {count} of at least {least} spans for good")
+                span = range(start, start + seconds)  # the job's first minute is judged only here
+                most = sum(sent[s][1] if s >= begun else task.RATE * sum(t["first"] // task.TICKS <= s + 1 for t in tasks.values()) for s in span)
+                if count > most and not any(touches(span, dates) for _, dates in steps):
+                    bad(f"the minute from +{start - r.run['t']:.0f} s on {x['via']}: {count} spans, but at most {most} were sent")
             kept = {s for w in x["windows"] if w[1] == 1 or may_roll_up(r, w[0], w[1], x["t1"]) for s in range(w[0], w[0] + w[1])}
             if gone := set(range(int(r.run["t"]) + 8, int(r.end) - 10)) - kept:
                 lost(f"{x['via']} lacks {len(gone)} windows, from +{min(gone) - r.run['t']:.0f} to +{max(gone) - r.run['t']:.0f} s")
@@ -191,6 +195,10 @@ def port_counts(r: Record, bad: Report, overstated: Report = lambda text: 0) -> 
             dated = [s for s in range(start, start + seconds) if s >= min(sure, default=0) + 2 and not any(s in true for true, _ in steps)]
             if count < (least := sum(not unwatched(r, q) and not wiped(r, q["host"], s) for s in dated for q in sure.get(s, []))):
                 bad(f"the minute from +{start - r.run['t']:.0f} s on {x['via']}: {count} of at least {least} requests for good")
+            span = range(start, start + seconds)  # the job's first minute is judged only here
+            most = sum(len(sure.get(s, [])) + maybe[s] for s in span)
+            if count > most and not any(touches(span, dates) for _, dates in steps):
+                bad(f"the minute from +{start - r.run['t']:.0f} s on {x['via']}: {count} requests, but at most {most} were sent")
         for start, seconds, count, errors, coverage, p50, p99, p999, most, over in x["windows"]:
             if x["t0"] < start + seconds or start < min(sure, default=0) + 2 or start + seconds > r.end:
                 continue
