@@ -1,4 +1,4 @@
-# Is 0.6.0 worse than 0.5.0 on `orchard`?
+# Does 0.6.0 hold less well than 0.5.0?
 
 ## The problem
 
@@ -41,14 +41,29 @@ The switches were not kept.
 - **The busiest hosts are the ones that throttle.** At the peak, services took from 20 to 52% of a host, and batch work got 7 and 13% of the two busiest. With `journal` spread out, the range was 35 to 49%.
 - **One service can widen late.** In the runs with 23 and with 0.5.0's 4, `signer` had 4.4 and 4.7 replicas on average, in place of 6, and the most bad windows. The reason was not traced.
 
+## `foundry` confirms it
+
+[The final figures](../docs/harvest.md#a-cell-on-one-machine) were taken after the decision below. In the two quiet pairs the new build had 8 and 6 bad windows, and 0.5.0 had 0 and 1, for the same work. So **0.6.0 breaks promises that 0.5.0 kept.**
+
+| The two quiet runs | New | 0.5.0 |
+|---|--:|--:|
+| Each service's p99, over 0.5.0's | 1.14 to 1.27 | 1 |
+| Replicas of `audit`, which syncs | 4 | 2 |
+| Replicas of `sessions` | 8 | 5.3 |
+| The fewest batch tasks on a host, in seconds 10 to 30 | 2.7 and 3.2 | 1, on two hosts |
+| Throttles | 23 and 23 | 6 and 3 |
+
+0.5.0 gave its two busiest hosts one task each, and up to seven to the others. That looks like its rations, which I did not confirm. The new build filled all hosts about evenly, and its throttles then took back as much.
+It also doubled `audit` for a predicted gain from 87 to 81% of its target. So there are two leads: no limit on a busy host's tasks, and widening that gains little and crowds the hosts.
+
 ## The decision
 
-Nothing changed. No switch showed the cause, and each had one run.
+Nothing changed. No switch showed the cause on `orchard`, each had one run, and the release's code was frozen before `foundry` ran.
 
 | Option | Why not |
 |---|---|
-| Bring rations back | No run isolated them. They cost a third of `harbor`'s work, and on the third VM the two builds were level |
-| Stop gathering the replicas of a service that syncs | It is the best lead, with 1 bad window where the new build had 2 to 10. But one run is within chance, it finished less, and it leaves writers two hosts of eight. It needs three seeds here and on `harbor` |
+| Bring rations back | No run isolated them. They cost a third of `harbor`'s work, and on the third VM the two builds were level. After `foundry`, it is the first thing to try |
+| Stop gathering the replicas of a service that syncs | It was the best lead on `orchard`, with 1 bad window where the new build had 2 to 10. But one run is within chance, it finished less, and it leaves writers two hosts of eight. It needs three seeds here and on `harbor` |
 | Restore the gateway's work-stealing runtime | 0.5.0's gateway took 8% less CPU, and left the tails as they were |
 | Give all services equal CPU weights, or never lower one | In turns of 3 s within one run, neither lowered every service's p99 |
 

@@ -159,5 +159,29 @@ The servers used 0.3 cores on average and 0.6 at most. An agent used 0.05, and a
 
 The hosts had 1,440 CPU seconds, of which the services leave 1,040 when alone. So the newer build took 2.9 times the limit for its work, and 39a60e16 2.4 times.
 
-**This may be a regression, and is not traced.** The stolen time fell from run to run, in step with the bad windows, so the order may explain much of it. All of the newer build's bad seconds lay in the first 33, and most hit several services at once.
-Alternating runs of the two builds would tell. The rations that 39a60e16 has were deleted on the evidence of `harbor` alone.
+[Alternated runs](orchard-alternated.md) later showed that stolen time can explain most of this gap, and that a smaller one is real.
+
+## Release 0.6.0 on `foundry`
+
+The product of 082facc4, on one 32-CPU AMD EPYC VM, with [the manual's command](../docs/harvest.md#a-cell-on-one-machine). Each column is one run of 120 s. The services leave 83% of the 24 CPUs when alone. Shares are of the hosts' time, in %.
+
+| | **0.6.0** | **0.6.0** | 0.5.0 | 0.5.0 | `labels` | `labels` | `pools=4` | **0.6.0, noisy** | 0.5.0, noisy | **0.6.0 at 1.2 times** |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Seed | 1 | 3 | 1 | 3 | 1 | 2 | 2 | 2 | 2 | 1 |
+| The limit for its finished work, in s | 40 | 57 | 41 | 56 | 47 | 71 | 26 | 17 | 14 | 22 |
+| **Taken ÷ limit** | **3.0** | **2.1** | 2.9 | 2.1 | 2.6 | 1.7 | 4.6 | **7.2** | 8.3 | **5.5** |
+| Services | 21.6 | 20.8 | 20.3 | 19.1 | 20.5 | 20.0 | 18.4 | 22.3 | 21.9 | 19.7 |
+| Batch work | 60.0 | 62.0 | 59.0 | 59.7 | 73.4 | 71.5 | 27.5 | 26.0 | 23.6 | 31.0 |
+| Tailbound's processes | 3.3 | 3.3 | 3.0 | 2.9 | 0 | 0 | 0 | 3.8 | 3.7 | 3.1 |
+| Waiting for the disk | 1.3 | 2.2 | 1.9 | 2.7 | 1.2 | 2.5 | 3.2 | 0.4 | 0.2 | 0.9 |
+| Idle under a throttle | 6.4 | 5.1 | 2.4 | 1.8 | 0 | 0 | 0 | **41.2** | 43.2 | **39.6** |
+| Idle with no task | 5.6 | 4.6 | 11.6 | 11.6 | 3.4 | 4.2 | 49.0 | 1.6 | 2.9 | 3.6 |
+| Stolen | 0.2 | 0.0 | 0.1 | 0.0 | 0.1 | 0.0 | 0.0 | 5.3 | 5.2 | 0.0 |
+| The proxy's cores | 1.3 | 1.3 | 1.2 | 1.1 | 0.9 | 0.9 | 0.8 | 1.3 | 1.2 | 1.2 |
+
+Over all three seeds, half of 0.6.0's hosts had a task after 0.1 s, 90% after 2.3 s, and the last after 2.6 s. No policy finished its opening tasks within the run.
+
+- **Twice the work of 0.5.0 is out of reach here.** With no throttle at all, `labels` finished only 1.14 times as much with seed 1.
+- **Deleting rations moved idle time, and gained little.** Hosts are idle with no task for 6 to 7 points less, and under a throttle for 3 to 4 points more.
+- **Throttles pay for lateness that they cannot end.** With 5% stolen, or at 1.2 times, they idle 40% of the hosts' time, and 40 to 60% of the windows are still bad.
+- **Even `labels` takes about twice the limit.** A started task ran at 0.57 of its speed alone, and the run's end cut off a quarter of the work.
