@@ -53,7 +53,7 @@ The switches were not kept.
 | The fewest batch tasks on a host, in seconds 10 to 30 | 2.7 and 3.2 | 1, on two hosts |
 | Throttles | 23 and 23 | 6 and 3 |
 
-0.5.0 gave its two busiest hosts one task each, and up to seven to the others. That looks like its rations, which I did not confirm. The new build filled all hosts about evenly, and its throttles then took back as much.
+0.5.0 gave its two busiest hosts one task each, and up to seven to the others. That looks like its rations, which I did not confirm. The new build filled all hosts about evenly, and then throttled them more.
 It also doubled `audit` for a predicted gain from 87 to 81% of its target. So there are two leads: no limit on a busy host's tasks, and widening that gains little and crowds the hosts.
 
 ## The decision

@@ -183,5 +183,5 @@ Over all three seeds, half of 0.6.0's hosts had a task after 0.1 s, 90% after 2.
 
 - **Twice the work of 0.5.0 is out of reach here.** With no throttle at all, `labels` finished only 1.14 times as much with seed 1.
 - **Deleting rations moved idle time, and gained little.** Hosts are idle with no task for 6 to 7 points less, and under a throttle for 3 to 4 points more.
-- **Throttles pay for lateness that they cannot end.** With 5% stolen, or at 1.2 times, they idle 40% of the hosts' time, and 40 to 60% of the windows are still bad.
+- **Throttles pay for lateness that they cannot end.** With 5% stolen, or at 1.2 times, they idle 40% of the hosts' time, and 40 to 62% of the windows are still bad.
 - **Even `labels` takes about twice the limit.** A started task ran at 0.57 of its speed alone, and the run's end cut off a quarter of the work.
