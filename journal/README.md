@@ -191,7 +191,8 @@ An essay is true of the time when it was written, and a later one may replace it
 - [A cell on one machine](local-cell.md)
 - [A steady test run](steady-ci.md)
 - [A cell benchmark that can judge](fair-cell-benchmark.md)
-- [Where the time goes, on 112 hosts](where-the-time-goes.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Does 0.6.0 hold less well than 0.5.0?](orchard-alternated.md)
 
 ## Past measurements
 

@@ -287,3 +287,24 @@ These partial runs tried the checker itself, on CPUs that builds were using at a
 | 1 | 082facc4 | Three checkers side by side, with 6 faults | Every check held. One forgery was missed, probably since it changed a second that no client had read. That is mended |
 | 2 | 082facc4 | The same | **Failed** `throttling`: a hog kept 59% of its use, having had 12% of a CPU. The same forgery and `holding_in_a_breach` were missed |
 | 3 | That of 799692 | Full disks as the last of the servers' faults, with 73 faults in all | Two minutes were rolled up, and the history's checks held. **Failed** `throttling` and `floor_ends`, with hogs at under 0.1% of a CPU, and `batch` and `tokens`, with jobs that never ran. Of four missed forgeries, three are mended, and `two_replicas_down_at_once` is not traced |
+
+## Three seeds on 0e85f8cb
+
+These ran side by side after the last change to the product, in a debug build, each on six CPUs of its own. A build used 13 other CPUs for part of the time.
+
+A second model had confirmed the rules for minutes, but for one gap: the minute in which a job began had no upper bound. It now has one, with two forgeries. That bound has had no reader.
+
+| Seed | Faults | Forgeries caught | Result |
+|---|--:|--:|---|
+| 945679 | 110 | 146 of 146 | Every promise held |
+| 211722 | 116 | 145 of 145 | **Failed** `port_counts` |
+| 375378 | 111 | 146 of 146 | **Failed** `port_counts`, `deploys` and `floor_ends` |
+
+| Seed | Check | What it saw | Cause |
+|---|---|---|---|
+| 211722 | `port_counts` | One second had 21 requests of 20, at a coverage of 0.5 | Probably misdating. All servers' clocks had been 12 s slow until 2 s before, the relays were slow, and one of the two hosts was unheard. The second before it had 19, and the totals around the step held. We did not find which request moved |
+| 375378 | `port_counts` | One host's requests were missing from nine seconds for good, at a coverage of 0.5 | That host's task folder was emptied at their end, and it held the only copy. The relays were slow, the leader had been paused and a follower was cut off, so we infer that no majority had them. The check allows this only while all servers are down |
+| 375378 | `deploys` | A host was not drained in 100 s | The drain waited for a best-effort replica to get a host. Guaranteed work evicted that job's replicas every few seconds. We did not trace why no successor counted |
+| 375378 | `floor_ends` | Every hog on a host was still slow 9 to 14 s after a breach | The product, at least in part: the witness saw caps on CPU and disk in 20 of 25 samples. The agent had been restarted five times in the 25 s before. Why the caps stayed is not traced |
+
+All four checks stand.
