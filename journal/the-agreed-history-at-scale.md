@@ -135,6 +135,31 @@ Next, in this order. None was tried.
 The manual tells users to keep a cell to 20,000 hosts, on the strength of the test with synthetic relays. The run above shows that such a pass does not carry over to a whole cell.
 Does a whole cell of 20,000 hosts hold for an hour, with deploys and five faults? That takes the same servers, three top relays of 2 cores, five machines of hosts and one for the clients: 74 cores.
 
+A release build of 0e85f8cb ran `lab scale load --hosts 20000 --batch-rate 8000 --rate 20 --seconds 3600 --deploys --ended-jobs 250000`, for about 80 core-hours. **It failed `windows_short_at_the_end`.**
+[The manual](../docs/performance.md#20000-hosts) has its figures.
+
+| Second | Event | The oldest inexact second was at most this old; 5 to 11 s is normal |
+|--:|---|--:|
+| 240 | 29% stolen from a machine of hosts | 28 s |
+| 620 | A relay is killed | Normal |
+| 1,222 | The leader is killed | 22 s |
+| 1,600 | 47% stolen from a machine of hosts | 54 s |
+| 1,820 | A top relay is killed | Normal |
+| 2,050 | 49% stolen from a machine of hosts | 109 s |
+| 2,420 | A relay is paused. The p99 age stayed under 2.5 s | Normal |
+| 2,600 | 30% stolen from a machine of hosts | 22 s |
+| 2,755 | Not looked into | 22 s |
+| 2,850 to the end | 50 to 63% stolen from a machine of hosts | Never exact again |
+| 3,023 | The leader is killed, during that | |
+
+In the last spell the starved machine was 6 to 14% idle, and every host that the server we read called silent was on it. The leader's machine was 28% idle, and the batch queue stayed short.
+So the limit was most likely that machine, and not the leader. The run cannot show whether the history would have caught up afterwards. It did after each earlier spell.
+
+Five more findings said that a window had too many requests. The check had compared a rolled-up minute, at a coverage of 0.77, with one second's requests. It does not expect to be still waiting when seconds are rolled up.
+The machines were given back before the last checks of single tasks had ended, so "none failed" rests on the cluster's own counters.
+
+The history's folders stayed at 2.2 to 2.7 GiB from minute 20, of 3 allowed. The second leader's memory rose from 2.7 to 3.2 GiB in its 30 minutes, so flat memory is not shown.
+
 ## The three delays
 
 | Delay | Change | Measured |
