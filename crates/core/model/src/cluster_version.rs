@@ -90,4 +90,4 @@ pub const ADDED: &[Added] = &[
 ];
 
 /// The version of this program.
-pub const LATEST: u32 = 3;
+pub const LATEST: u32 = 4;
