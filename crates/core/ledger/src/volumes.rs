@@ -175,11 +175,12 @@ impl Ledger {
 
     pub(crate) fn volume_use(&self, id: VolumeId, host: HostId) -> VolumeUse {
         let volume = self.volumes.get(&id, host);
+        let source = volume.and_then(Volume::arrival).map(|it| &it.source);
         VolumeUse {
             must_exist: volume.is_none_or(|it| it.on_disk != OnDisk::Unmade),
             moved_from: volume.map(|it| it.moved_from().to_vec()).unwrap_or_default(),
             held: volume.is_some_and(|it| self.is_held(it)),
-            source: volume.and_then(Volume::arrival).map(|it| it.source.clone()),
+            source: source.filter(|it| **it != Source::InPlace).cloned(),
             evidence: volume.map(|it| it.evidence.clone()).unwrap_or_default(),
             id,
         }

@@ -29,7 +29,7 @@ pub fn check_copy(
     let order = format!("`tailbound volume move {job} --replica {replica} --to HOST`");
     let waiver = format!("To start on it unchecked, repeat {order} with --unverified");
     CopyCheck::Refused(match volume.source.as_ref().filter(|_| !has_arrived) {
-        None | Some(Source::Unverified) => return CopyCheck::NotDue,
+        None | Some(Source::Unverified | Source::InPlace) => return CopyCheck::NotDue,
         Some(Source::Read(source)) if source == checksums => return CopyCheck::Equal,
         Some(Source::Read(_)) if checksums.is_empty() => format!(
             "its volumes are missing from {path}; copy them there from their old host, and it \

@@ -40,7 +40,7 @@ pub use limits::{Lack, Reached};
 pub use load_queue::QueueWatch;
 pub use load_search::{LoadSearch, Step, StepOutcome};
 pub use removals::{RemovalStep, Removals};
-pub use seals::{Doubt, Sight, Sights, find_doubt};
+pub use seals::{Doubt, Known, Sight, Sights, find_doubt};
 use task::Task;
 pub use weight::{Company, Overrun, job_weights};
 

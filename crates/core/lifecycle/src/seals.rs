@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tailbound_wire::{FolderId, Holds, Listing, Seal, Trace};
+use tailbound_wire::{FolderId, Holds, Listing, Seal, Trace, VolumeId};
 
 /// A volume as a host finds it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -23,9 +23,22 @@ pub struct Sight {
 /// The volumes that were looked for, by name. One that is not there is `None`.
 pub type Sights = BTreeMap<String, Option<Sight>>;
 
+/// The seals that a folder is judged by.
+#[derive(Clone, Debug, Default)]
+pub struct Known {
+    /// The replica's latest that is known anywhere.
+    pub latest: Option<Seal>,
+    /// The one in the folder, if that is the replica's.
+    pub own: Option<Seal>,
+    /// The one in the folder, if it was made for another.
+    pub foreign: Option<Seal>,
+}
+
 /// Why a volume is not known to hold its replica's data.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Doubt {
+    /// It lies beside the seal of another folder, which has this name.
+    Foreign(Option<VolumeId>),
     /// Its folder is gone.
     Missing,
     /// It had a disk of its own, and this is what lies beneath.
@@ -46,6 +59,10 @@ impl Doubt {
     /// Says it of the volume at `path`.
     pub fn describe(&self, path: &str) -> String {
         match self {
+            Self::Foreign(Some(VolumeId { job, replica, serial })) => format!(
+                "{path} is another folder's: it was sealed as copy {serial} of replica {replica} of {job}"
+            ),
+            Self::Foreign(None) => format!("{path} is another folder's: it came with another seal"),
             Self::Missing => format!("its volumes are missing from {path}"),
             Self::Unmounted => {
                 format!("its files are missing from {path}, whose disk is not mounted")
@@ -74,23 +91,25 @@ impl Doubt {
 
 /// The first volume among `sights` that a replica must not start on, if there is one.
 ///
-/// `latest` is the latest seal that is known anywhere, and `own` the one in the folder. With neither, the
-/// folder is new, or else it `must_exist` and nothing tells a new volume from one that has gone.
+/// With no seal, the folder is new, or else it `must_exist` and nothing tells a new volume from one that
+/// has gone.
 pub fn find_doubt<'a>(
-    (latest, own): (Option<&Seal>, Option<&Seal>),
+    Known { latest, own, foreign }: &Known,
     must_exist: bool,
     sights: &'a Sights,
 ) -> Option<(&'a str, Doubt)> {
-    let is_behind = own.map(Seal::rank) < latest.map(Seal::rank);
-    let seal = if is_behind { latest } else { own };
+    let is_behind = own.as_ref().map(Seal::rank) < latest.as_ref().map(Seal::rank);
+    let seal = if is_behind { latest } else { own }.as_ref();
+    let foreign = foreign.as_ref().map(|it| Doubt::Foreign(it.folder.clone()));
     sights.iter().find_map(|(name, sight)| {
         let doubt = match (seal.map(|it| it.volumes.get(name)), sight) {
             (Some(Some(trace)), Some(sight)) => compare(trace, sight, is_behind),
             (Some(Some(_)), None) => Some(Doubt::Missing),
             (None, None) if must_exist => Some(Doubt::Missing),
-            (None | Some(None), _) => None,
-        };
-        Some((name.as_str(), doubt?))
+            (None | Some(None), Some(_)) => foreign.clone(),
+            (None | Some(None), None) => None,
+        }?;
+        Some((name.as_str(), foreign.clone().unwrap_or(doubt)))
     })
 }
 
@@ -168,7 +187,8 @@ mod tests {
     }
 
     fn doubt(latest: Option<&Seal>, own: Option<&Seal>, sight: Option<Sight>) -> Option<Doubt> {
-        find_doubt((latest, own), true, &[("data".into(), sight)].into()).map(|it| it.1)
+        let known = Known { latest: latest.cloned(), own: own.cloned(), foreign: None };
+        find_doubt(&known, true, &[("data".into(), sight)].into()).map(|it| it.1)
     }
 
     fn doubt_of(trace: Trace, sight: Sight) -> Option<Doubt> {
@@ -191,7 +211,7 @@ mod tests {
     #[test]
     fn after_a_crash_only_the_same_folder_will_do_with_whichever_files() {
         let used = seen(1, 2).at_launch();
-        assert_eq!([1, 2, 3].map(|files| doubt_of(used, seen(1, files))), [None; 3]);
+        assert_eq!([1, 2, 3].map(|files| doubt_of(used, seen(1, files))), [None, None, None]);
         assert_eq!(doubt_of(used, seen(1, 0)), Some(Emptied));
         assert_eq!(doubt_of(used, seen(2, 2)), Some(Replaced));
         assert_eq!(doubt_of(Trace { holds: Holds::Lost, ..used }, seen(1, 2)), Some(Refilled));
@@ -200,7 +220,7 @@ mod tests {
     #[test]
     fn a_first_file_that_no_host_saw_is_missed_and_a_volume_that_never_had_one_is_not() {
         let new = seen(1, 0).at_launch();
-        assert_eq!([0, 1].map(|files| doubt_of(new, seen(1, files))), [None; 2]);
+        assert_eq!([0, 1].map(|files| doubt_of(new, seen(1, files))), [None, None]);
         assert_eq!(doubt_of(new, Sight { empty_since: Some(10), ..seen(1, 0) }), Some(Emptied));
         assert_eq!(seen(1, 0).in_use(new, false), new);
     }
@@ -244,9 +264,9 @@ mod tests {
     #[test]
     fn only_a_seal_tells_a_new_volume_from_one_that_has_gone() {
         let sights = [("new".into(), None)].into();
-        let sealed = seal(1, Trace::default());
-        assert_eq!(find_doubt((None, Some(&sealed)), true, &sights), None);
-        assert_eq!(find_doubt((None, None), false, &sights), None);
-        assert_eq!(find_doubt((None, None), true, &sights), Some(("new", Missing)));
+        let sealed = Known { own: Some(seal(1, Trace::default())), ..Known::default() };
+        assert_eq!(find_doubt(&sealed, true, &sights), None);
+        assert_eq!(find_doubt(&Known::default(), false, &sights), None);
+        assert_eq!(find_doubt(&Known::default(), true, &sights), Some(("new", Missing)));
     }
 }

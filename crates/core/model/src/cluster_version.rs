@@ -87,6 +87,8 @@ pub const ADDED: &[Added] = &[
     (3, "Ties", "fanout"),
     (3, "EventKind", "ProxySilent"),
     (3, "EventKind", "ProxyCleared"),
+    (4, "Seal", "folder"),
+    (4, "Source", "InPlace"),
 ];
 
 /// The version of this program.

@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::{Deserialize, Serialize};
 use tailbound_model::Version;
 
+use crate::VolumeId;
+
 /// What a host last knew of a replica's folder. It stores this in the folder, and then reports it, so
 /// the folder's own is never behind the ledger's unless the disk has gone back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,6 +18,8 @@ pub struct Seal {
     pub generation: u64,
     /// Each volume that the replica has had here, by name.
     pub volumes: BTreeMap<String, Trace>,
+    /// The folder that it was made in, and so the job and the replica. Release 0.6 did not say.
+    pub folder: Option<VolumeId>,
 }
 
 impl Seal {
@@ -36,6 +40,28 @@ pub struct Evidence {
     pub seal: Option<Box<Seal>>,
     /// When an operator said to take the folder as it is, until a seal shows that this was done.
     pub accepted: Option<Version>,
+}
+
+impl Evidence {
+    /// Whether `seal` was made for another folder than `id`, which had the `earlier` serials. It then says
+    /// nothing of this replica, however high it ranks.
+    ///
+    /// One without a name is another's if it tells of none of the volumes that the known seal does, unless
+    /// an operator has had them replaced.
+    pub fn disowns(&self, seal: &Seal, id: &VolumeId, earlier: &[u64]) -> bool {
+        match (&seal.folder, &self.seal) {
+            (Some(it), _) => it != id && !(it.has_replica_of(id) && earlier.contains(&it.serial)),
+            (None, None) => false,
+            (None, Some(known)) => {
+                let is_same = |(name, then): (&String, &Trace)| {
+                    seal.volumes.get(name).is_some_and(|now| !now.root.is_other_than(&then.root))
+                };
+                !(known.volumes.is_empty()
+                    || known.volumes.iter().any(is_same)
+                    || self.accepted == Some(seal.accepted))
+            }
+        }
+    }
 }
 
 /// One volume in a [`Seal`].

@@ -17,6 +17,13 @@ pub struct VolumeId {
     pub serial: u64,
 }
 
+impl VolumeId {
+    /// Whether both are folders of one replica.
+    pub fn has_replica_of(&self, other: &Self) -> bool {
+        (&self.job, self.replica) == (&other.job, other.replica)
+    }
+}
+
 impl fmt::Display for VolumeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}.{}", self.job.file_name(), self.replica, self.serial)
@@ -89,6 +96,9 @@ pub enum Source {
     Unreadable(String),
     /// An operator has said to take the copy as it is.
     Unverified,
+    /// It is no copy, but a spare that was chosen where it lies. Its host is told of no source, and so
+    /// checks it against its seal as at any start.
+    InPlace,
 }
 
 /// What each volume of one replica holds, by name.

@@ -143,8 +143,9 @@ impl Command {
             Self::Accept { job, replica, writing } => {
                 let session = writing.connect()?;
                 let committed = session.client.accept_volumes(job.as_str(), replica).await?;
-                let done =
-                    format!("Replica {replica} of {job} will start on what its folder holds");
+                let done = format!(
+                    "The next start of replica {replica} of {job} takes what its folder holds"
+                );
                 session.confirm(&committed, Text::styled(BOLD, done));
             }
             Self::Abandon { job, replica, writing } => {
@@ -167,7 +168,7 @@ impl Command {
                 if let Some(copy) = listed.find(|it| it.replica == replica && it.arriving) {
                     session.remark(match copy.unverified {
                         true => "Nothing is compared: the replica starts on whatever that folder holds.",
-                        false => "The copy is compared with its source when the replica next starts. Leave the source as it is until then.",
+                        false => "When the replica next starts, a copy is compared with its source, and a spare with its seal. Leave the source as it is until then.",
                     });
                 }
             }

@@ -82,6 +82,28 @@ async fn a_replica_that_is_moved_away_and_back_has_only_its_latest_files() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_goes_back_to_a_spare_only_when_that_has_all_its_files() {
+    let (cluster, scratch) = start(2).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    let first = until_starts(&cluster, "db", 1).await;
+    let hosts = hosts(&cluster).await;
+    let parent = parents(&cluster, &scratch, hosts).await.remove(1);
+    take_along(&cluster, &first, (hosts[1], &parent)).await;
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    until_starts(&cluster, "db", 2).await;
+    stop(&cluster, "db").await;
+
+    let (file, away) = (format!("{first}/data/starts"), format!("{first}/away"));
+    fs::rename(&file, &away).unwrap();
+    let copy = first.rsplit('.').next().unwrap();
+    order(&cluster, &format!("volume move db --replica 0 --to {} --copy {copy}", hosts[0]));
+    scratch.submit(&cluster, "db", WRITER, FIELDS).await;
+    until_refused(&cluster, "are missing from").await;
+    fs::rename(&away, &file).unwrap();
+    assert_eq!(ready_task(&cluster, "db").await.host.unwrap().as_str(), hosts[0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_does_not_start_on_a_copy_that_broke_off() {
     let (cluster, scratch) = start(2).await;
     scratch.submit(&cluster, "db", WRITER, FIELDS).await;

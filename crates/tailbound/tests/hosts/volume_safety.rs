@@ -385,6 +385,22 @@ async fn a_replica_whose_files_were_deleted_while_it_was_stopped_waits_until_all
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_waits_for_another_writer_though_its_agent_knows_it_and_it_was_accepted() {
+    for is_accepted in [false, true] {
+        let host = Host::start().await;
+        host.stop();
+        let writer = fs::File::options().append(true).open(host.volume.join("rows")).unwrap();
+        if is_accepted {
+            host.accept();
+        }
+        host.apply().await;
+        host.until_told("open for writing").await;
+        drop(writer);
+        host.until_back_on_its_data().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn files_are_missed_though_no_agent_saw_their_last_task_end() {
     let mut host = Host::start().await;
     host.cluster.kill("host-1").unwrap();

@@ -47,6 +47,15 @@ impl Ledger {
                 self.host(home.host).name()
             )));
         }
+        let is_compared = |it: &Move| !matches!(it.source, Source::Unverified | Source::InPlace);
+        if self.cluster_version() >= 4 && home.arrival().is_some_and(is_compared) {
+            return Err(Refusal::InUse(format!(
+                "replica {replica} of {job} was moved, and starts only on an exact copy of its source; \
+                 to start on what the copy holds, first run `tailbound volume move {job} --replica \
+                 {replica} --to {} --unverified`",
+                self.host(home.host).name()
+            )));
+        }
         // A folder that was found may have been accepted by another cluster, with a longer log.
         let last = home.evidence.seal.as_ref().map(|it| it.accepted).unwrap_or_default();
         let next = Version { index: last.index.saturating_add(1), ..last };
@@ -228,8 +237,11 @@ impl Ledger {
         there.iter().try_for_each(|it| self.check_arrival(it))?;
         home.iter().try_for_each(|home| self.check_departure(home))?;
         let from = (chosen.host != host).then_some((chosen.id.serial, chosen.host));
-        let source =
-            if unverified || from.is_none() { Source::Unverified } else { Source::Reading };
+        let source = match (unverified, from) {
+            (false, Some(_)) => Source::Reading,
+            (false, None) if self.cluster_version() >= 4 => Source::InPlace,
+            _ => Source::Unverified,
+        };
         if source == Source::Reading {
             self.check_source(&chosen)?;
         } else if !unverified && !chosen.moved_from().is_empty() {
@@ -275,6 +287,7 @@ impl Ledger {
         let mut home = home.confirmed();
         if let Some(&Move { from, ref source, .. }) = home.arrival()
             && *source != Source::Unverified
+            && (unverified || *source != Source::InPlace)
         {
             if unverified {
                 self.record_volume(&home, "are to be used unverified");

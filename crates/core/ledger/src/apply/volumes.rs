@@ -4,8 +4,8 @@ use tailbound_model::{JobId, JobKey, JobSpec, TaskId, TaskState};
 use tailbound_wire::{Evidence, ReadOrder, Seal, Source, VolumeId};
 
 use crate::{
-    Afterwards, Conflict, Event, EventKind, Host, HostId, Intent, Job, Ledger, Refusal, Standing,
-    Task, Volume,
+    Afterwards, Conflict, Event, EventKind, Host, HostId, Intent, Job, Ledger, Refusal, Rollout,
+    Standing, Task, Volume,
     copy::{CopyState, Move, OnDisk},
 };
 
@@ -82,15 +82,18 @@ impl Ledger {
     }
 
     /// Notes which homes a job's new version leaves behind. `lowered_from` is the count that a user
-    /// had given before, if this version is a user's too.
+    /// had given before, if this version is a user's too. A rollback takes back whatever word lowered it.
     pub(super) fn note_replica_count(&mut self, job: JobId, lowered_from: u32) {
         let job = &self.jobs[&job];
         let (count, has_volumes) = (job.current.replicas, job.has_volumes());
+        let goes_back = job.rollout == Rollout::RollingBack && self.cluster_version() >= 4;
         let changed = self.volumes.of(job.name(), None).filter_map(|it| match it.state {
             CopyState::Current if has_volumes && (count..lowered_from).contains(&it.id.replica) => {
                 Some(it.in_state(CopyState::ScaledAway))
             }
-            CopyState::ScaledAway if it.id.replica < count => Some(it.in_state(CopyState::Current)),
+            CopyState::ScaledAway if goes_back || it.id.replica < count => {
+                Some(it.in_state(CopyState::Current))
+            }
             _ => None,
         });
         Vec::from_iter(changed).into_iter().for_each(|it| self.volumes.put(it));
@@ -118,6 +121,15 @@ impl Ledger {
     /// Keeps the later seal. The agent that sent it remembers it, so only the next one need be told.
     pub(super) fn take_seal(&mut self, host: HostId, (id, seal): &(VolumeId, Seal)) {
         let Some(volume) = self.volumes.get(id, host) else { return };
+        // An agent that names its seals has not checked one that lacks a name. After a restore, the
+        // known seal may be too old to check it by.
+        let is_old = seal.folder.is_none() && self.host(host).hello.version < 4;
+        if self.cluster_version() >= 4
+            && !(is_old || volume.is_unconfirmed())
+            && volume.evidence.disowns(seal, id, volume.moved_from())
+        {
+            return;
+        }
         let Evidence { seal: known, accepted } = &volume.evidence;
         if known.as_ref().is_none_or(|known| known.rank() < seal.rank()) {
             let accepted = accepted.filter(|it| *it > seal.accepted);

@@ -8,7 +8,8 @@ use tailbound_migration::Stored;
 use tailbound_model::{Mono, Secret, UnixMillis, Version};
 use tailbound_planner::Request;
 use tailbound_wire::{
-    Checksums, Holdings, Notice, NoticeKind, ReadOrder, Report, Seal, Source, VolumeId, VolumeUse,
+    Checksums, FolderId, Holdings, Notice, NoticeKind, ReadOrder, Report, Seal, Source, Trace,
+    VolumeId, VolumeUse,
 };
 
 use crate::{
@@ -203,14 +204,14 @@ fn a_replica_that_returns_to_a_host_shares_no_name_with_what_it_left_there() {
 
 #[test]
 fn a_copy_that_no_replica_has_started_on_is_no_source_and_its_own_source_is() {
-    for (to, source) in [("h1", Source::Unverified), ("h3", Source::Reading)] {
+    for (to, source) in [("h1", None), ("h3", Some(Source::Reading))] {
         let (mut world, first) = on_h1();
         stop_and_move(&mut world, "h2");
         refused(order(&mut world, move_to(to)), &format!("--copy {}", first.serial));
         accepted(order(&mut world, move_copy(to, &first)));
         world.accept(DB);
         let given = given(&world, to);
-        assert_eq!((given.moved_from, given.source), (vec![first.serial], Some(source)));
+        assert_eq!((given.moved_from, given.source), (vec![first.serial], source));
     }
 }
 
@@ -487,6 +488,19 @@ fn unused_spares_the_replicas_of_a_version_that_was_rolled_back() {
 }
 
 #[test]
+fn unused_spares_the_replicas_that_a_rolled_back_version_left_out() {
+    let (mut world, _) = on_h1();
+    world.accept(&format!("{DB}; replicas = 3"));
+    world.run(90);
+    world.accept("db v2; volumes = ['data']; replicas = 1");
+    world.run(5);
+    assert_eq!(unused(&world), [1, 2]);
+    accepted(world.request(Request::Rollback { job: "db".parse().unwrap(), to: None }));
+    world.run(30);
+    refused(order(&mut world, REMOVE_UNUSED), "nothing is unused");
+}
+
+#[test]
 fn a_replica_that_is_wanted_again_is_not_unused() {
     let (mut world, _) = on_h1();
     [3, 1].into_iter().for_each(|replicas| scale(&mut world, replicas));
@@ -760,6 +774,53 @@ fn the_latest_seal_from_a_folders_own_host_goes_to_its_next_agent_and_to_a_move(
     assert_eq!(given(&world, "h1").evidence.seal.unwrap().generation, 7);
     stop_and_move(&mut world, "h2");
     assert_eq!(read_orders(&world, "h1").remove(0).evidence.seal.unwrap().generation, 7);
+}
+
+#[test]
+fn a_seal_of_another_folder_does_not_replace_the_known_one() {
+    let (mut world, id) = on_h1();
+    let other = VolumeId { replica: 1, ..id.clone() };
+    for (generation, folder, inode, known) in [
+        (1, None, 5, 1),
+        (2, None, 6, 1),
+        (3, Some(&other), 5, 1),
+        (4, Some(&later(&id)), 5, 1),
+        (5, None, 5, 5),
+        (6, Some(&id), 6, 6),
+    ] {
+        let trace = Trace { root: FolderId { born: None, inode: Some(inode) }, ..Trace::default() };
+        let (volumes, folder) = ([("data".into(), trace)].into(), folder.cloned());
+        let seals = vec![(id.clone(), Seal { generation, volumes, folder, ..Seal::default() })];
+        let report = Report { seals, ..blank_report(world.host("h1")) };
+        accepted(world.commit(Change::Host(HostChange::Report(report))));
+        assert_eq!(given(&world, "h1").evidence.seal.unwrap().generation, known);
+    }
+}
+
+#[test]
+fn a_spare_is_checked_against_its_seal_until_that_is_waived() {
+    let (mut world, first) = on_h1();
+    seals(&mut world, "h1", &first, (Version::default(), 7));
+    move_and_run(&mut world, "h2");
+    stop(&mut world);
+    world.run(2);
+    for _repeated in 0..2 {
+        accepted(order(&mut world, move_copy("h1", &first)));
+    }
+    world.accept(DB);
+    let VolumeUse { source, evidence, .. } = given(&world, "h1");
+    assert_eq!((source, evidence.seal.unwrap().generation), (None, 7));
+    accepted(order(&mut world, move_unverified("h1")));
+    assert_eq!(given(&world, "h1").source, Some(Source::Unverified));
+}
+
+#[test]
+fn a_copy_that_would_still_be_compared_cannot_be_accepted() {
+    let (mut world, _) = on_h1();
+    stop_and_move(&mut world, "h2");
+    refused(order(&mut world, ACCEPT), "--to h2 --unverified");
+    accepted(order(&mut world, move_unverified("h2")));
+    accepted(order(&mut world, ACCEPT));
 }
 
 #[test]

@@ -216,7 +216,8 @@ impl Volumes {
             let folder = seals.of(&volume.id, &replica);
             // An image's pull may have taken minutes.
             let is_whole = match checked.elapsed() > LOOK_AGAIN {
-                true => folder.check(&volume, &template.volumes).map(drop),
+                true => writers::check_none(&replica.0, &template.volumes)
+                    .and_then(|()| folder.check(&volume, &template.volumes).map(drop)),
                 false => Ok(()),
             };
             drop(reply.send(is_whole.and_then(|()| folder.begin_use(&template.volumes))));

@@ -43,11 +43,7 @@ impl Opening {
         if let CopyCheck::Refused(reason) = check_copy(volume, !is_arriving, (&path, checksums)) {
             bail!(reason);
         }
-        // A job with a user of its own has a cgroup too, which this agent has seen empty.
-        let is_tracked = user.is_some() && self.seals.knows(&volume.id);
-        if !is_tracked && volume.evidence.accepted.is_none() {
-            writers::check_none(&found.0, names)?;
-        }
+        writers::check_none(&found.0, names)?;
         let sealed = self.seals.of(&volume.id, &found);
         let passed = match is_arriving {
             true => sealed.take_copy(volume, names)?,

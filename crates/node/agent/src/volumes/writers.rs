@@ -1,9 +1,13 @@
 //! Finds a process that writes to a volume though no task of this agent has it.
 //!
-//! An agent can lose track of a task: its records are deleted, it changes its user, or a daemon sheds its
-//! brand. The kernel still knows who has a file open.
+//! An operator may run the program by hand. And an agent can lose track of a task: its records are deleted,
+//! it changes its user, or a daemon sheds its brand. The kernel still knows who has a file open.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
 
 use anyhow::bail;
 
@@ -18,11 +22,11 @@ pub fn check_none(replica: &Path, names: &[String]) -> anyhow::Result<()> {
     }
     for pid in folder::numbered(Path::new("/proc")) {
         for entry in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
-            let Ok(file) = fs::read_link(entry.path()) else { continue };
+            let Ok(named) = fs::read_link(entry.path()) else { continue };
             // A descriptor's link has the permissions with which it was opened.
-            if volumes.iter().any(|it| file.starts_with(it))
+            if named.is_absolute()
                 && entry.metadata().is_ok_and(|it| it.permissions().mode() & 0o200 != 0)
-                && file.exists()
+                && let Some(file) = volumes.iter().find_map(|it| find(it, &entry.path(), &named))
             {
                 bail!(
                     "process {pid} has {} open for writing, and may be an earlier copy of this \
@@ -35,17 +39,33 @@ pub fn check_none(replica: &Path, names: &[String]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The file in `volume` that `descriptor` has open. Through another mount, as in a container, only the end
+/// of the path that it is `named` by is the same. No other disk is asked unless that matches, since it may hang.
+fn find(volume: &Path, descriptor: &Path, named: &Path) -> Option<PathBuf> {
+    let inode = |it: fs::Metadata| (it.dev(), it.ino());
+    let ends = named.ancestors().skip(1).filter_map(|it| named.strip_prefix(it).ok());
+    ends.map(|end| volume.join(end)).find(|file| {
+        let Ok(found) = file.symlink_metadata().map(inode) else { return false };
+        descriptor.metadata().is_ok_and(|it| inode(it) == found)
+    })
+}
+
 #[test]
-fn a_writer_holds_a_replica_up_and_a_reader_or_another_folders_writer_does_not() {
+fn a_writer_by_any_path_holds_a_replica_up_and_a_reader_or_another_folders_writer_does_not() {
     use std::process::Command;
     let scratch = tempfile::tempdir().unwrap();
     let (replica, names) = (scratch.path(), ["data".to_owned()]);
     for name in ["data", "data2"] {
         fs::create_dir(replica.join(name)).unwrap();
     }
-    for (redirect, is_found) in
-        [(">> data/rows", true), ("< data/rows", false), ("> data2/x", false)]
-    {
+    fs::write(replica.join("data/log"), "").unwrap();
+    fs::hard_link(replica.join("data/log"), replica.join("data2/log")).unwrap();
+    for (redirect, is_found) in [
+        (">> data/rows", true),
+        ("< data/rows", false),
+        ("> data2/rows", false),
+        (">> data2/log", true),
+    ] {
         let mut parent = Command::new("sh");
         let script = format!("exec 3{redirect}; setsid sleep 600 >&- 2>&- & echo $!");
         let output = parent.args(["-c", &script]).current_dir(replica).output().unwrap();

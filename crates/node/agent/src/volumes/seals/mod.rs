@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{anyhow, bail, ensure};
 use parking_lot::Mutex;
-use tailbound_lifecycle::{Doubt, Sight, Sights, find_doubt};
+use tailbound_lifecycle::{Doubt, Known, Sight, Sights, find_doubt};
 use tailbound_model::Version;
 use tailbound_transport::write_private;
 use tailbound_wire::{Evidence, Holds, Seal, Source, Trace, VolumeId, VolumeUse};
@@ -74,18 +74,14 @@ impl Seals {
         Folder { seals: self, id, replica }
     }
 
-    /// Whether this agent has had the folder before.
-    pub fn knows(&self, id: &VolumeId) -> bool {
-        self.kept.lock().contains_key(id)
-    }
-
     pub fn take_news(&self) -> BTreeMap<VolumeId, Seal> {
         std::mem::take(&mut self.news.lock())
     }
 
     /// Has the folder's seal reported, for servers that may have lost it or never heard of it.
     pub fn tell_again(&self, id: &VolumeId, replica: &Replica) {
-        if let Some(seal) = self.of(id, replica).stored() {
+        let is_its = |seal: &Seal| !Evidence::default().disowns(seal, id, &[]);
+        if let Some(seal) = self.of(id, replica).stored().filter(is_its) {
             self.news.lock().entry(id.clone()).or_insert(seal);
         }
     }
@@ -98,50 +94,53 @@ impl Seals {
 impl Folder<'_> {
     /// Fails, with the cure, unless these volumes hold the replica's data or an operator has accepted them.
     pub fn check(&self, volume: &VolumeUse, names: &[String]) -> anyhow::Result<Passed> {
-        let (latest, own) = self.seals_with(&volume.evidence);
-        if let Some(accepted) = unused_acceptance(&volume.evidence, latest.as_ref()) {
-            return self.take(volume, (latest, names), Some(accepted));
+        let known = self.known(&volume.evidence, &volume.moved_from);
+        if let Some(accepted) = unused_acceptance(&volume.evidence, &known) {
+            return self.take(volume, (known.latest, names), Some(accepted));
         }
         self.check_present(volume)?;
-        let sights = self.look_for(names, latest.as_ref())?;
-        let seals = (latest.as_ref(), own.as_ref());
-        if let Some((name, doubt)) = find_doubt(seals, volume.must_exist, &sights) {
-            self.note_loss(own, name, doubt);
-            return Err(self.refusal(name, doubt));
+        let sights = self.look_for(names, known.latest.as_ref())?;
+        if let Some((name, doubt)) = find_doubt(&known, volume.must_exist, &sights) {
+            self.note_loss(known.own, name, &doubt);
+            return Err(self.refusal(name, &doubt));
         }
-        Ok(Passed { seal: latest.unwrap_or_default(), sights, accepted: None })
+        Ok(Passed { seal: known.latest.unwrap_or_default(), sights, accepted: None })
     }
 
     /// As [`Self::check`], for the copy of a move. That has been compared with its source, or is not to be.
+    /// Even then it must have each volume, and not be another replica's.
     pub fn take_copy(&self, volume: &VolumeUse, names: &[String]) -> anyhow::Result<Passed> {
-        let (latest, _) = self.seals_with(&volume.evidence);
-        let accepted = unused_acceptance(&volume.evidence, latest.as_ref());
+        let mut known = self.known(&volume.evidence, &volume.moved_from);
+        let accepted = unused_acceptance(&volume.evidence, &known);
         if accepted.is_none() && volume.source == Some(Source::Unverified) {
             self.check_present(volume)?;
-            let mut absent = self.look(names, 0)?;
-            absent.retain(|_, sight| sight.is_none());
-            if let Some((name, doubt)) = find_doubt((latest.as_ref(), None), true, &absent) {
-                return Err(self.refusal(name, doubt));
+            known
+                .foreign
+                .take_if(|it| it.folder.as_ref().is_none_or(|it| it.has_replica_of(self.id)));
+            let mut suspect = self.look(names, 0)?;
+            suspect.retain(|_, sight| sight.is_none() || known.foreign.is_some());
+            if let Some((name, doubt)) = find_doubt(&known, true, &suspect) {
+                return Err(self.refusal(name, &doubt));
             }
         }
-        self.take(volume, (latest, names), accepted)
+        self.take(volume, (known.latest, names), accepted)
     }
 
     /// Fails unless this is what the replica last ran on. A copy of a bare mount point, or of a folder that
     /// the copying has emptied, would equal its source and prove nothing.
     pub fn check_source(&self, evidence: &Evidence) -> anyhow::Result<()> {
-        let (latest, own) = self.seals_with(evidence);
+        let known = self.known(evidence, &[]);
         ensure!(
             !self.replica.volumes()?.is_empty(),
             "{} holds no volume",
             self.replica.0.display()
         );
-        if unused_acceptance(evidence, latest.as_ref()).is_none() {
-            let names = Vec::from_iter(latest.iter().flat_map(|it| it.volumes.keys().cloned()));
-            let sights = self.look_for(&names, latest.as_ref())?;
-            if let Some((name, doubt)) = find_doubt((latest.as_ref(), own.as_ref()), true, &sights)
-            {
-                bail!(self.describe(name, doubt));
+        if unused_acceptance(evidence, &known).is_none() {
+            let seals = known.latest.iter().chain(&known.foreign);
+            let names = Vec::from_iter(seals.flat_map(|it| it.volumes.keys().cloned()));
+            let sights = self.look_for(&names, known.latest.as_ref())?;
+            if let Some((name, doubt)) = find_doubt(&known, true, &sights) {
+                bail!(self.describe(name, &doubt));
             }
         }
         Ok(())
@@ -149,7 +148,7 @@ impl Folder<'_> {
 
     /// Seals a folder that has passed, with the volumes that have been made in it since.
     pub fn adopt(&self, Passed { mut seal, sights, accepted }: Passed) -> anyhow::Result<()> {
-        seal.accepted = accepted.unwrap_or(seal.accepted);
+        (seal.accepted, seal.folder) = (accepted.unwrap_or(seal.accepted), Some(self.id.clone()));
         for (name, sight) in sights {
             let made =
                 if sight.is_none() { self.replica.look(&name, LISTED_UNASKED)? } else { None };
@@ -167,7 +166,7 @@ impl Folder<'_> {
     pub fn begin_use(&self, names: &[String]) -> anyhow::Result<()> {
         let mut seal = self.current()?;
         for (name, sight) in self.look(names, 0)? {
-            let sight = sight.ok_or_else(|| self.refusal(&name, Doubt::Missing))?;
+            let sight = sight.ok_or_else(|| self.refusal(&name, &Doubt::Missing))?;
             super::sync(&self.replica.0.join(&name))?;
             seal.volumes.insert(name, sight.at_launch());
         }
@@ -220,9 +219,10 @@ impl Folder<'_> {
     pub fn end_use(&self, names: &[String], was_asked: bool) -> anyhow::Result<()> {
         let mut seal = self.current()?;
         let sights = self.look(names, if was_asked { usize::MAX } else { LISTED_UNASKED })?;
-        if let Some((name, doubt)) = find_doubt((None, Some(&seal)), true, &sights) {
-            self.note_loss(Some(seal), name, doubt);
-            bail!(self.describe(name, doubt));
+        let known = Known { own: Some(seal.clone()), ..Known::default() };
+        if let Some((name, doubt)) = find_doubt(&known, true, &sights) {
+            self.note_loss(known.own, name, &doubt);
+            bail!(self.describe(name, &doubt));
         }
         let listed = sights.into_iter().filter_map(|(name, sight)| Some((name, sight?)));
         for (name, sight) in listed.filter(|(_, sight)| sight.listing.is_some()) {
@@ -261,7 +261,7 @@ impl Folder<'_> {
         Ok(())
     }
 
-    fn refusal(&self, name: &str, doubt: Doubt) -> anyhow::Error {
+    fn refusal(&self, name: &str, doubt: &Doubt) -> anyhow::Error {
         let VolumeId { job, replica, .. } = self.id;
         anyhow!(
             "{}; mount their disk or put its files back. To start on what the folder then holds, run \
@@ -270,12 +270,12 @@ impl Folder<'_> {
         )
     }
 
-    fn describe(&self, name: &str, doubt: Doubt) -> String {
+    fn describe(&self, name: &str, doubt: &Doubt) -> String {
         doubt.describe(&self.replica.0.join(name).display().to_string())
     }
 
     /// The first file to come back would otherwise end the wait.
-    fn note_loss(&self, seal: Option<Seal>, name: &str, doubt: Doubt) {
+    fn note_loss(&self, seal: Option<Seal>, name: &str, doubt: &Doubt) {
         if let (Some(mut seal), Doubt::Emptied) = (seal, doubt)
             && let Some(trace) = seal.volumes.get_mut(name).filter(|it| it.holds != Holds::Lost)
         {
@@ -306,22 +306,27 @@ impl Folder<'_> {
         drained.is_some_and(|it| it.elapsed() < Seal::INTERVAL)
     }
 
-    /// The latest seal that the ledger, this agent or the folder has, and the folder's own.
-    fn seals_with(&self, evidence: &Evidence) -> (Option<Seal>, Option<Seal>) {
+    /// The seals that the ledger, this agent and the folder have. The folder had the `earlier` serials.
+    fn known(&self, evidence: &Evidence, earlier: &[u64]) -> Known {
         let kept = self.seals.kept.lock().get(self.id).map(|it| (it.seal.clone(), it.is_unwritten));
-        let own = match &kept {
+        let mut stored = match &kept {
             Some((seal, true)) => Some(seal.clone()),
-            _ => self.with_notes(self.stored()),
+            _ => self.stored(),
         };
-        let all = [evidence.seal.as_deref().cloned(), kept.map(|it| it.0), own.clone()];
-        (all.into_iter().flatten().max_by_key(Seal::rank), own)
+        let is_unwritten = kept.as_ref().is_some_and(|it| it.1);
+        let heard = evidence.seal.as_deref().cloned().into_iter().chain(kept.map(|it| it.0));
+        let heard = heard.max_by_key(Seal::rank);
+        let evidence = Evidence { seal: heard.clone().map(Box::new), accepted: evidence.accepted };
+        let foreign = stored.take_if(|it| evidence.disowns(it, self.id, earlier));
+        let own = if is_unwritten || foreign.is_some() { stored } else { self.with_notes(stored) };
+        Known { latest: heard.into_iter().chain(own.clone()).max_by_key(Seal::rank), own, foreign }
     }
 
     /// The seal that the next one follows. It fails if the folder is not the one that this agent last sealed.
     fn current(&self) -> anyhow::Result<Seal> {
-        let (latest, own) = self.seals_with(&Evidence::default());
+        let Known { latest, own, foreign } = self.known(&Evidence::default(), &[]);
         ensure!(
-            latest == own && self.replica.0.is_dir(),
+            latest == own && foreign.is_none() && self.replica.0.is_dir(),
             "{} has gone, or gone back",
             self.replica.0.display()
         );
@@ -347,7 +352,7 @@ impl Folder<'_> {
 
     /// Stores `seal` as the next generation.
     fn store(&self, seal: Seal) {
-        self.write(Seal { generation: seal.generation + 1, ..seal });
+        self.write(Seal { generation: seal.generation + 1, folder: Some(self.id.clone()), ..seal });
     }
 
     fn write(&self, seal: Seal) {
@@ -376,8 +381,8 @@ impl Folder<'_> {
 }
 
 /// An operator's word is good for one start.
-fn unused_acceptance(evidence: &Evidence, latest: Option<&Seal>) -> Option<Version> {
-    evidence.accepted.filter(|it| latest.is_none_or(|seal| seal.accepted < *it))
+fn unused_acceptance(evidence: &Evidence, known: &Known) -> Option<Version> {
+    evidence.accepted.filter(|it| known.latest.as_ref().is_none_or(|seal| seal.accepted < *it))
 }
 
 #[cfg(test)]

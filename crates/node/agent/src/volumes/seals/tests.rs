@@ -143,6 +143,83 @@ fn a_loss_or_a_clone_after_a_crash_waits_for_an_operator() {
     }
 }
 
+/// Puts the folder of `other` in place of the host's own, which goes to `away`.
+fn swap(host: &Host, other: &Host) {
+    host.run(&format!("mv db away; mv {}/db db", other.scratch.path().display()));
+}
+
+impl Host {
+    /// Another replica, or another folder of this one, whose seal is ahead.
+    fn ahead(id: &str) -> Self {
+        let mut host = Self::new();
+        host.volume.id = id.parse().unwrap();
+        host.launch().unwrap();
+        host.run("echo other > db/data/b");
+        (0..9).for_each(|_| host.look());
+        host
+    }
+
+    /// Leaves its seals as release 0.6 would have.
+    fn unname(&mut self) {
+        self.reboot();
+        let seal = Seal { folder: None, ..self.with(|folder, _| folder.stored()).unwrap() };
+        fs::write(self.scratch.path().join("db/.seal"), tailbound_codec::encode(&seal)).unwrap();
+        self.volume.evidence.seal = Some(seal.into());
+    }
+}
+
+#[test]
+fn another_folder_does_not_vouch_for_itself_whichever_release_sealed_it() {
+    for id in ["db.1.1", "other.0.1", "db.0.2"] {
+        for (is_stopped, is_named) in [(true, true), (true, false), (false, true), (false, false)] {
+            let mut hosts = [Host::running(), Host::ahead(id)];
+            for host in &mut hosts {
+                if is_stopped {
+                    host.stop();
+                }
+                if is_named { host.reboot() } else { host.unname() }
+            }
+            let [mut host, other] = hosts;
+            swap(&host, &other);
+            assert!(host.launch().unwrap_err().contains("is another folder's"));
+            host.with(|folder, _| folder.check_source(&host.volume.evidence)).unwrap_err();
+            host.run("mv db other; mv away db");
+            assert_eq!(host.launch(), Ok(()));
+            host.stop();
+            assert_waits(host, "rm -r db; mv other db");
+        }
+    }
+}
+
+#[test]
+fn a_name_is_enough_and_is_not_reported_and_only_an_acceptance_overrides_it() {
+    for (id, is_waived) in [("db.1.1", false), ("other.0.1", false), ("db.0.2", true)] {
+        let mut host = Host::running();
+        swap(&host, &Host::ahead(id));
+        host.seals = Host::agent(host.scratch.path());
+        host.with(|folder, _| host.seals.tell_again(folder.id, folder.replica));
+        assert_eq!(host.seals.take_news().len(), 0);
+        host.launch().unwrap_err();
+        host.volume.source = Some(Source::Unverified);
+        let takes = |host: &Host| host.with(|it, names| it.take_copy(&host.volume, names).is_ok());
+        assert_eq!(takes(&host), is_waived);
+        host.volume.evidence.accepted = Some(Version { epoch: 0, index: 9 });
+        assert!(takes(&host));
+    }
+}
+
+#[test]
+fn a_seal_without_a_name_starts_its_own_replica_though_it_is_ahead_and_is_then_named() {
+    let mut host = Host::running();
+    host.unname();
+    let heard = host.volume.evidence.clone();
+    host.launch().unwrap();
+    host.unname();
+    host.volume.evidence = heard;
+    host.launch().unwrap();
+    assert_eq!(host.with(|folder, _| folder.stored()).unwrap().folder, Some(host.volume.id));
+}
+
 #[test]
 fn a_plain_stop_or_crash_needs_no_operator_nor_does_an_exact_copy_after_a_stop() {
     let mut host = Host::running();
