@@ -249,7 +249,10 @@ impl Outbox {
                 let by = time.seconds_ahead_of(own).min(second as i64 - guessed as i64);
                 deltas.iter_mut().for_each(|delta| delta.move_if_undated(by));
             }
-            deltas.back().is_some_and(|last| second.saturating_sub(last.date) <= HOST_RETENTION)
+            // The leader forgets which of any older ones it has counted.
+            let is_expired = |it: &mut Delta| second.saturating_sub(it.date) > HOST_RETENTION;
+            while deltas.pop_front_if(is_expired).is_some() {}
+            !deltas.is_empty()
         });
     }
 
@@ -338,4 +341,33 @@ impl Outbox {
         }
         due
     }
+}
+
+#[test]
+fn an_inherited_delta_is_kept_no_longer_than_the_leader_remembers_it() {
+    let (start, now) = (Incarnation(1), 1_800_000_000);
+    let encoded =
+        [(1, now - 2 * HOST_RETENTION), (2, now - HOST_RETENTION)].map(|(sequence, made)| {
+            let one = crate::Contributor {
+                host: "host".parse().unwrap(),
+                incarnation: start,
+                sequence,
+                kept_from: 1,
+                made,
+                closes: None,
+                bad: Vec::new(),
+                vouches: Vec::new(),
+                holds: None,
+            };
+            tailbound_codec::encode(&Bundle {
+                contributors: vec![one],
+                dated: made,
+                ..Bundle::default()
+            })
+        });
+    let mut outbox = Outbox::new(Incarnation(2), 1 << 20);
+    outbox.inherit(start, encoded.iter().map(|it| &it[..]));
+    let time = FleetTime::at(Mono(0), tailbound_model::UnixMillis(1000 * now));
+    outbox.handle_time(Mono(0), time, time);
+    assert!(outbox.unconfirmed().map(|(_, sequence, _)| sequence).eq([2]));
 }
