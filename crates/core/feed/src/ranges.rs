@@ -14,6 +14,12 @@ impl Ranges {
         self.0.iter().map(|&(start, end)| start..end)
     }
 
+    /// Those of its ranges that share a number with `range`, whole and in order.
+    pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let later = self.0[self.0.partition_point(|&(_, end)| end <= range.start)..].iter();
+        later.take_while(move |it| it.0 < range.end).map(|&(start, end)| start..end)
+    }
+
     /// Whether it has the number.
     pub fn contains(&self, number: u64) -> bool {
         self.covers(number..number.saturating_add(1))
@@ -43,7 +49,7 @@ impl Ranges {
     /// The parts of `range` that it lacks, in order.
     pub fn gaps(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let mut reached = range.start;
-        let edges = self.iter().chain(std::iter::once(range.end..range.end));
+        let edges = self.within(range.clone()).chain(std::iter::once(range.end..range.end));
         edges.filter_map(move |next| {
             let gap = reached..next.start.min(range.end);
             reached = reached.max(next.end);
@@ -53,7 +59,7 @@ impl Ranges {
 
     /// Forgets the ranges that end before `number`.
     pub fn forget_before(&mut self, number: u64) {
-        self.0.retain(|&(_, end)| end >= number);
+        self.0.drain(..self.0.partition_point(|&(_, end)| end < number));
     }
 
     /// Forgets its lowest ranges, to keep the `most`.

@@ -1,97 +1,49 @@
 //! What the leader must know to count each delta once, and to miss each task that is not reported.
 //!
-//! Every seal writes the books whole, so a new leader reads one file and replays nothing.
+//! They keep all that a host may still send, however much that is. What is stored of a host changes only by an
+//! [`Entry`], which goes into the next of the [`Pages`].
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
+    mem,
     ops::Range,
 };
 
+use bytes::Bytes;
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 use tailbound_feed::{Contributor, Vouch};
 use tailbound_model::{HostName, Incarnation};
 
 use crate::{
-    Counted, Life, MEMORY, Ranges, Receipt,
+    Counted, File, Files, Life, MEMORY, Ranges, Receipt, Unreadable,
     calls::Calls,
     debts::{Charges, Debts},
     doubts::Doubts,
+    pages::{self, Entry, Pages},
     sealer::{SETTLE_SECONDS, STRIDE_SECONDS},
+    start::{Start, needs},
 };
 
-/// A host resends only for its last few starts, so none of those is forgotten.
+/// Beyond so many, the oldest start that the host no longer holds is forgotten.
 const MAX_STARTS: usize = 4 * tailbound_feed::MAX_STARTS;
-/// Beyond so many gaps in one start's deltas, the oldest is given up.
-const MAX_GAPS: usize = 256;
-/// Beyond so many, the oldest are dropped and their seconds stay uncovered.
-const MAX_WAITING_VOUCHES: usize = 1024;
-
-/// One start of a host's agent.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Start {
-    incarnation: Incarnation,
-    /// No earlier delta will be counted any more.
-    floor: u64,
-    counted: Ranges,
-    /// The seconds that those deltas closed.
-    closed: Ranges,
-    /// The history's age when it was last heard.
-    heard: u64,
-    /// Each with the deltas that may hold its second's requests, some of which are still to come.
-    waiting: Vec<(Range<u64>, Vouch)>,
-}
-
-impl Start {
-    fn is_done(&self, sequence: u64) -> bool {
-        sequence < self.floor || self.counted.contains(sequence)
-    }
-
-    /// The ends of a stretch are not whole. The next delta brings a second's late requests, and a task
-    /// that a new agent never saw may have served into its first.
-    fn has_whole(&self, seconds: &Range<u64>) -> bool {
-        self.closed.covers(seconds.start.saturating_sub(1)..seconds.end.saturating_add(1))
-    }
-
-    fn count(&mut self, one: &Contributor, holds: &mut impl FnMut(&Vouch)) {
-        let next = one.sequence.saturating_add(1);
-        self.counted.insert(one.sequence..next);
-        self.waiting.retain(|(needs, vouch)| {
-            let is_due = self.counted.covers(needs.clone());
-            is_due.then(|| holds(vouch)).is_none()
-        });
-        // A host makes at most one delta for each second that it closes.
-        let closed = one.closes.as_ref().map_or(one.made, |(second, _)| *second);
-        for vouch in &one.vouches {
-            let first = one.sequence.saturating_sub(closed.saturating_sub(vouch.second)).max(1);
-            match self.counted.covers(first..next) {
-                true => holds(vouch),
-                false => self.waiting.push((first..next, vouch.clone())),
-            }
-        }
-    }
-
-    fn give_up_before(&mut self, sequence: u64) {
-        let crowded = self.counted.iter().nth_back(MAX_GAPS).map_or(0, |it| it.start);
-        self.floor = self.floor.max(sequence).max(crowded);
-        self.counted.forget_before(self.floor);
-        self.closed.shrink_to(MAX_GAPS + 1);
-        self.waiting.retain(|(needs, _)| {
-            self.counted.gaps(needs.clone()).next().is_some_and(|gap| gap.start >= self.floor)
-        });
-        self.waiting.drain(..self.waiting.len().saturating_sub(MAX_WAITING_VOUCHES));
-    }
-}
+/// [`Start::heard`] may be out of date by this much, which [`MEMORY`] allows for.
+const HEARD_WITHIN_SECONDS: u64 = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Host {
+pub(crate) struct Host {
     /// The one that was heard last comes last.
-    starts: Vec<Start>,
-    debts: Debts,
+    pub starts: Vec<Start>,
+    pub debts: Debts,
     calls: Calls,
     #[serde(default)]
-    doubts: Doubts,
-    /// What its next receipts will say was [`Receipt::heard`].
+    pub doubts: Doubts,
+    /// The history's age and the fleet second at its last [`Entry::Swept`].
+    swept: (u64, u64),
+    /// What the pages call it, or 0 until one has it.
+    #[serde(skip)]
+    pub number: u64,
+    /// The deltas that have come since the last seal, whether or not they were counted.
     #[serde(skip)]
     heard: Vec<(Incarnation, u64)>,
     /// The latest [`Contributor::holds`].
@@ -100,42 +52,246 @@ struct Host {
 }
 
 impl Host {
-    fn hear(&mut self, one: &Contributor, age: u64) -> &mut Start {
-        let incarnation = one.incarnation;
+    /// Yields the vouches that now hold.
+    pub fn apply(&mut self, entry: Entry) -> Vec<Vouch> {
+        match (entry, self.starts.last_mut()) {
+            (Entry::Counted(sequence, closes), Some(start)) => {
+                closes.into_iter().for_each(|second| self.calls.reach(second));
+                return start.count(sequence, closes);
+            }
+            (Entry::Waits(needs, vouch), Some(start)) => start.wait(needs, vouch),
+            (Entry::GivenUp(sequence), Some(start)) => start.give_up_before(sequence),
+            (Entry::Counted(..) | Entry::Waits(..) | Entry::GivenUp(_), None) => {}
+            (Entry::Heard(incarnation, age), _) => {
+                let at = self.starts.iter().rposition(|it| it.incarnation == incarnation);
+                let start = at.map_or_else(|| Start::new(incarnation), |at| self.starts.remove(at));
+                self.starts.push(Start { heard: age, ..start });
+            }
+            (Entry::Forgotten(start), _) => self.starts.retain(|it| it.incarnation != start),
+            (Entry::Calls(calls), _) => self.calls = calls,
+            (Entry::Owes(seconds, jobs), _) => self.debts.owe(seconds, jobs),
+            (Entry::Doubted(second, jobs), _) => self.doubts.charge(second, jobs, &self.debts),
+            (Entry::Paid(second), _) => {
+                self.debts.pay(second);
+                self.doubts.lift(second);
+            }
+            (Entry::Swept(before, now), _) => {
+                self.starts.iter_mut().for_each(|start| start.closed.forget_before(before));
+                self.debts.forget_before(before);
+                self.doubts.keep_owed(&self.debts);
+                self.swept = now;
+            }
+        }
+        Vec::new()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.starts.is_empty() && self.debts.is_empty()
+    }
+
+    fn enter(&mut self, pages: &mut Pages, entry: Entry) -> Vec<Vouch> {
+        pages.note(self.number, &entry);
+        self.apply(entry)
+    }
+
+    fn last(&self) -> &Start {
+        self.starts.last().expect("the host has been heard")
+    }
+
+    /// Makes the start of `one` the last.
+    fn hear(&mut self, pages: &mut Pages, one: &Contributor, age: u64) {
         match (&mut self.holds, &one.holds) {
             (Some(all), Some(more)) => all.extend(more),
             (all, more) => all.clone_from(more),
         }
-        match self.heard.iter_mut().find(|(start, _)| *start == incarnation) {
-            Some((_, sequence)) => *sequence = one.sequence.max(*sequence),
-            None => self.heard.push((incarnation, one.sequence)),
+        self.heard.push((one.incarnation, one.sequence));
+        let last = self.starts.last().filter(|it| it.incarnation == one.incarnation);
+        if last.is_none_or(|it| age.saturating_sub(it.heard) >= HEARD_WITHIN_SECONDS) {
+            self.enter(pages, Entry::Heard(one.incarnation, age));
         }
-        let start = match self.starts.iter().rposition(|it| it.incarnation == incarnation) {
-            Some(at) => self.starts.remove(at),
-            None => {
-                let (counted, closed, waiting) = Default::default();
-                Start { incarnation, floor: 0, counted, closed, heard: 0, waiting }
+        if self.starts.len() > MAX_STARTS {
+            let held = self.holds.iter().flatten().take(MAX_STARTS - 1);
+            let mut starts = self.starts.iter().map(|it| it.incarnation);
+            if let Some(start) = starts.find(|start| held.clone().all(|it| it != start)) {
+                self.enter(pages, Entry::Forgotten(start));
             }
-        };
-        self.starts.drain(..self.starts.len().saturating_sub(MAX_STARTS - 1));
-        self.starts.push_mut(Start { heard: age, ..start })
+        }
+    }
+
+    fn give_up_before(&mut self, pages: &mut Pages, sequence: u64) {
+        if !self.last().is_done_before(sequence) {
+            self.enter(pages, Entry::GivenUp(sequence));
+        }
+    }
+
+    fn count(
+        &mut self,
+        pages: &mut Pages,
+        (one, age): (Contributor, u64),
+        charges: &mut Charges,
+        holds: &mut impl FnMut(&Vouch),
+    ) {
+        let last = self.starts.last().filter(|it| it.incarnation == one.incarnation);
+        let is_newest = last.is_some_and(|it| {
+            it.counted.iter().next_back().is_none_or(|it| it.end <= one.sequence)
+        });
+        if one.closes.as_ref().is_some_and(|closed| self.calls.handle_closed(closed, is_newest)) {
+            self.enter(pages, Entry::Calls(self.calls.clone()));
+        }
+        self.hear(pages, &one, age);
+        let closes = one.closes.as_ref().map(|(second, _)| *second);
+        self.enter(pages, Entry::Counted(one.sequence, closes)).iter().for_each(&mut *holds);
+        self.give_up_before(pages, one.kept_from.min(one.sequence));
+        for vouch in &one.vouches {
+            let needs = needs(&one, vouch);
+            if self.last().counted.covers(needs.clone()) {
+                holds(vouch);
+            } else if self.last().may_count(&needs) {
+                self.enter(pages, Entry::Waits(needs, vouch.clone()));
+            }
+        }
+        let Some((second, roster)) = one.closes else { return };
+        self.doubts.handle_closed(second, roster);
+        for second in [second.saturating_sub(1), second, second.saturating_add(1)] {
+            let seconds = second..second.saturating_add(1);
+            if self.last().has_whole(&seconds) {
+                self.doubts.handle_whole(second, charges);
+                if !self.debts.at(second).is_empty() {
+                    charges.add(self.debts.at(second), &seconds, -1);
+                    self.enter(pages, Entry::Paid(second));
+                }
+            }
+        }
+    }
+
+    /// Whether it has reported all of the `stretches` whole, and closed the `newest` seconds.
+    fn is_on_time(&self, (stretches, newest): (&[Range<u64>], &Range<u64>)) -> bool {
+        let starts = || self.starts.iter().rev();
+        stretches.iter().all(|seconds| starts().any(|it| it.has_whole(seconds)))
+            && starts().any(|it| it.closed.covers(newest.start.saturating_sub(1)..newest.end))
+    }
+
+    /// Charges it with its `lives` in those of the `seconds` that it has not reported whole.
+    fn settle(
+        &mut self,
+        pages: &mut Pages,
+        (seconds, lives): (&Range<u64>, &[Life]),
+        charges: &mut Charges,
+    ) {
+        let mut whole = Ranges::default();
+        for closed in self.starts.iter().flat_map(|it| it.closed.within(seconds.clone())) {
+            whole.insert(closed.start + 1..closed.end - 1);
+        }
+        for gap in whole.gaps(seconds.clone()) {
+            for (piece, jobs) in self.debts.charge(gap, lives, charges) {
+                let jobs = self.debts.shortened(piece.start, jobs);
+                self.enter(pages, Entry::Owes(piece, jobs));
+            }
+        }
+    }
+
+    /// Notes its `lives` in those of the `newest` seconds that it has yet to report. The very last
+    /// stands on the host's word, since its next delta is not due.
+    fn note_awaited(&self, (newest, lives): (&Range<u64>, &[Life]), awaited: &mut Charges) {
+        let mut lacked = Ranges::default();
+        for second in newest.clone() {
+            let needed = second.saturating_sub(1)..newest.end.min(second + 2);
+            if !self.starts.iter().rev().any(|it| it.closed.covers(needed.clone())) {
+                lacked.insert(second..second + 1);
+                self.doubts.note_awaited(second, lives, awaited);
+            }
+        }
+        for (run, life) in
+            lacked.iter().flat_map(|run| lives.iter().map(move |it| (run.clone(), it)))
+        {
+            let seconds = run.start.max(life.seconds.start)..run.end.min(life.seconds.end);
+            if !seconds.is_empty() {
+                awaited.add(&[life.job], &seconds, 1);
+            }
+        }
+    }
+
+    /// One for each start that was heard since the last call.
+    fn take_receipts(&mut self, name: &HostName, receipts: &mut Vec<Receipt>) {
+        let holds = self.holds.take();
+        self.heard.sort_unstable();
+        for same in self.heard.chunk_by(|a, b| a.0 == b.0) {
+            let heard = same[same.len() - 1];
+            let mut asked = Vec::from_iter(holds.iter().flatten().copied().chain([heard.0]));
+            asked.sort_unstable();
+            asked.dedup();
+            let done = |asked| {
+                let start = self.starts.iter().rfind(|start| start.incarnation == asked);
+                let heard = self.heard.iter().filter(|it| it.0 == asked).map(|it| it.1);
+                (asked, start.map(|it| it.done(heard)).unwrap_or_default())
+            };
+            let (done, is_for_each_server) =
+                (asked.into_iter().map(done).collect(), holds.is_none());
+            receipts.push(Receipt { host: name.clone(), heard, done, is_for_each_server });
+        }
+        self.heard.clear();
+    }
+
+    /// Forgets what the host can no longer send. Both the clock and the history's age must say so, since the
+    /// clock may be wrong.
+    fn forget_expired(&mut self, pages: &mut Pages, (age, now_second): (u64, u64)) {
+        while let Some(start) =
+            self.starts.first().filter(|it| age.saturating_sub(it.heard) > MEMORY)
+        {
+            self.enter(pages, Entry::Forgotten(start.incarnation));
+        }
+        if age.saturating_sub(self.swept.0) > MEMORY {
+            let before = self.swept.1.min(now_second.saturating_sub(MEMORY));
+            self.enter(pages, Entry::Swept(before, (age, now_second)));
+        }
     }
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+/// Its encoding is the one file that the books are before cluster version 4.
+#[derive(Debug, Default, Serialize)]
 pub(crate) struct Books {
     /// Its order reaches no count.
     hosts: HashMap<HostName, Host, FixedState>,
+    /// Those of the hosts that the ledger does not list.
+    #[serde(skip)]
+    gateways: BTreeSet<HostName>,
+    #[serde(skip)]
+    pub pages: Pages,
+    /// Room for one host's.
+    #[serde(skip)]
+    lives: Vec<Life>,
 }
 
 impl Books {
+    /// Reads their files, which are given the oldest first.
+    pub fn load(files: &impl Files, all: impl Iterator<Item = File>) -> Result<Self, Unreadable> {
+        let (hosts, pages) = pages::read(files, all)?;
+        let gateways = hosts.keys().filter(|name| name.is_gateway()).cloned().collect();
+        Ok(Self { hosts, gateways, pages, lives: Vec::new() })
+    }
+
+    /// Their file for the seal with this `number`, and that of the oldest earlier seal whose file it needs, or 0.
+    pub fn write(&mut self, number: u64, cluster_version: u32) -> (Bytes, u64) {
+        if cluster_version < pages::SINCE_VERSION {
+            self.pages.begin_again();
+            return (tailbound_codec::encode(self).into(), 0);
+        }
+        self.pages.write(number, &mut self.hosts)
+    }
+
+    fn add(&mut self, name: &HostName) -> (&mut Host, &mut Pages) {
+        self.gateways.extend(name.is_gateway().then(|| name.clone()));
+        self.pages.handle_new(name);
+        (self.hosts.entry(name.clone()).or_default(), &mut self.pages)
+    }
+
     /// Takes what an old history has counted of one start.
     pub fn adopt(&mut self, old: Counted) {
-        let ((incarnation, host), (counted, closed, waiting)) = (old.sender, Default::default());
-        let mut start = Start { incarnation, floor: old.floor, counted, closed, heard: 0, waiting };
+        let mut start = Start { floor: old.floor, ..Start::new(old.sender.0) };
         old.sequences.into_iter().for_each(|sequences| start.counted.insert(sequences));
         old.closed.iter().for_each(|&second| start.closed.insert(second..second + 1));
-        let host = self.hosts.entry(host).or_default();
+        let (host, pages) = self.add(&old.sender.1);
+        pages.begin_again();
         host.starts.push(start);
         if let Some(last) = old.closed.into_iter().max() {
             host.calls.handle_closed(&(last, old.jobs), true);
@@ -145,7 +301,7 @@ impl Books {
     /// Goes on from another leader, which had settled the seconds before `until`.
     pub fn resume(&mut self, until: u64) {
         for Host { starts, doubts, .. } in self.hosts.values_mut() {
-            for closed in starts.iter().flat_map(|it| it.closed.iter()) {
+            for closed in starts.iter().flat_map(|it| it.closed.within(until..u64::MAX)) {
                 let last = (closed.end - 1 > closed.start).then_some(closed.end - 1);
                 let ends = last.into_iter().chain([closed.start]).filter(|it| *it >= until);
                 ends.for_each(|second| doubts.handle_closed_earlier(second));
@@ -158,148 +314,98 @@ impl Books {
     pub fn admit(
         &mut self,
         (age, forgotten): (u64, &Range<u64>),
-        deltas: &[Contributor],
+        deltas: Vec<Contributor>,
         charges: &mut Charges,
         mut holds: impl FnMut(&Vouch),
     ) -> bool {
         let mut named = HashSet::with_capacity_and_hasher(deltas.len(), FixedState::default());
         let is_new = deltas.iter().all(|one| {
             let mut starts = self.hosts.get(&one.host).into_iter().flat_map(|host| &host.starts);
+            let start = starts.rfind(|it| it.incarnation == one.incarnation);
             named.insert((&one.host, one.incarnation, one.sequence))
                 && !forgotten.contains(&one.made)
-                && !starts.any(|it| it.incarnation == one.incarnation && it.is_done(one.sequence))
+                && start.is_none_or(|it| !it.is_done(one.sequence))
         });
         for one in deltas {
-            let host = match self.hosts.get_mut(&one.host) {
-                Some(host) => host,
-                None => self.hosts.entry(one.host.clone()).or_default(),
+            let (host, pages) = match self.hosts.get_mut(&one.host) {
+                Some(host) => (host, &mut self.pages),
+                None => self.add(&one.host),
             };
-            if let Some(closed) = one.closes.as_ref().filter(|_| is_new) {
-                let last = host.starts.last().filter(|it| it.incarnation == one.incarnation);
-                let is_newest =
-                    last.is_some_and(|it| it.counted.iter().all(|it| it.end <= one.sequence));
-                host.calls.handle_closed(closed, is_newest);
-            }
-            let start = host.hear(one, age);
-            let mut whole = [None; 3];
             if is_new {
-                start.count(one, &mut holds);
+                host.count(pages, (one, age), charges, &mut holds);
+                continue;
             }
-            if let Some((second, _)) = one.closes.as_ref().filter(|_| is_new) {
-                start.closed.insert(*second..second.saturating_add(1));
-                let near = [second.saturating_sub(1), *second, second.saturating_add(1)];
-                whole = near.map(|it| start.has_whole(&(it..it.saturating_add(1))).then_some(it));
-            }
-            start.give_up_before(match forgotten.contains(&one.made) {
+            host.hear(pages, &one, age);
+            let floor = match forgotten.contains(&one.made) {
                 true => one.sequence.saturating_add(1),
                 false => one.kept_from.min(one.sequence),
-            });
-            if let Some((second, roster)) = one.closes.as_ref().filter(|_| is_new) {
-                host.doubts.handle_closed(*second, roster);
-            }
-            for second in whole.into_iter().flatten() {
-                host.debts.pay(second, charges);
-                host.doubts.lift(second, charges);
-            }
+            };
+            host.give_up_before(pages, floor);
         }
         is_new
     }
 
-    /// The lives of the host's tasks and calls, unless it has reported all of the `stretches` whole, and closed the `newest` seconds.
-    pub fn if_late(
-        &self,
-        (stretches, newest): (&[Range<u64>], &Range<u64>),
-        name: &HostName,
-        lives: impl IntoIterator<Item = Life>,
-    ) -> Vec<Life> {
-        let starts = self.starts(name);
-        if stretches.iter().all(|seconds| starts.iter().any(|it| it.has_whole(seconds)))
-            && starts.iter().any(|it| it.closed.covers(newest.start.saturating_sub(1)..newest.end))
-        {
-            return Vec::new();
-        }
-        let mut lives = Vec::from_iter(lives);
-        let calls = self.hosts.get(name).into_iter().flat_map(|host| host.calls.lives());
-        let unlisted =
-            Vec::from_iter(calls.filter(|call| lives.iter().all(|it| it.job != call.job)));
-        lives.extend(unlisted);
-        lives
-    }
-
-    fn starts(&self, name: &HostName) -> &[Start] {
-        self.hosts.get(name).map_or(&[], |host| &host.starts)
-    }
-
-    /// Notes the host's `lives` in those of the `newest` seconds that it has yet to report. The very last
-    /// stands on the host's word, since its next delta is not due.
-    pub fn note_awaited(
-        &self,
-        newest: &Range<u64>,
-        (name, lives): (&HostName, &[Life]),
-        awaited: &mut Charges,
-    ) {
-        for second in newest.clone() {
-            let needed = second.saturating_sub(1)..newest.end.min(second + 2);
-            if !self.starts(name).iter().any(|it| it.closed.covers(needed.clone())) {
-                let alive = lives.iter().filter(|life| life.seconds.contains(&second));
-                let alive = Vec::from_iter(alive.map(|life| life.job));
-                awaited.add(&alive, &(second..second + 1), 1);
-                if let Some(host) = self.hosts.get(name) {
-                    host.doubts.note_awaited(second, &alive, awaited);
-                }
-            }
-        }
-    }
-
     /// The ledger does not list these.
-    pub fn gateways(&self) -> impl Iterator<Item = &HostName> {
-        self.hosts.keys().filter(|name| name.is_gateway())
+    pub fn gateways(&self) -> &BTreeSet<HostName> {
+        &self.gateways
     }
 
-    /// Charges the host with its `lives` in those of the `stretches` of seconds that it has not reported whole.
+    /// Charges a host with the lives of its tasks and calls in those of the `stretches` of seconds that it has not
+    /// reported whole, and notes them as `awaited` in the `newest`. The `tasks` are read only if it is late.
     pub fn settle(
         &mut self,
-        stretches: &[Range<u64>],
-        (name, lives): (&HostName, &[Life]),
-        charges: &mut Charges,
+        (stretches, newest): (&[Range<u64>], &Range<u64>),
+        (name, tasks): (&HostName, impl IntoIterator<Item = Life>),
+        (charges, awaited): (&mut Charges, &mut Charges),
     ) {
-        let starts = self.starts(name);
-        let mut whole = Ranges::default();
-        for closed in starts.iter().flat_map(|it| it.closed.iter()) {
-            whole.insert(closed.start + 1..closed.end - 1);
+        let known = self.hosts.get_mut(name);
+        if known.as_ref().is_some_and(|host| host.is_on_time((stretches, newest))) {
+            return;
         }
-        let debts = &mut self.hosts.entry(name.clone()).or_default().debts;
-        let gaps = stretches.iter().flat_map(|seconds| whole.gaps(seconds.clone()));
-        gaps.for_each(|gap| debts.charge(gap, lives, charges));
+        let mut lives = mem::take(&mut self.lives);
+        lives.extend(tasks);
+        let listed = lives.len();
+        for call in known.iter().flat_map(|host| host.calls.lives()) {
+            if lives[..listed].iter().all(|it| it.job != call.job) {
+                lives.push(call);
+            }
+        }
+        if !lives.is_empty() {
+            lives.sort_unstable_by_key(|life| life.job);
+            let (host, pages) = match known {
+                Some(host) => (host, &mut self.pages),
+                None => self.add(name),
+            };
+            stretches.iter().for_each(|seconds| host.settle(pages, (seconds, &lives), charges));
+            host.note_awaited((newest, &lives), awaited);
+            lives.clear();
+        }
+        self.lives = lives;
     }
 
     /// Ends a seal, once every host is settled: charges the doubts, forgets what no host can send any more, and
     /// yields receipts for the hosts that were heard since the last call.
     pub fn close(&mut self, age: u64, now_second: u64, charges: &mut Charges) -> Vec<Receipt> {
         let unsettled = now_second.saturating_sub(SETTLE_SECONDS)..=now_second + STRIDE_SECONDS;
-        let mut receipts = Vec::new();
+        let (mut receipts, pages) = (Vec::new(), &mut self.pages);
         self.hosts.retain(|name, host| {
-            let holds = host.holds.take();
-            for heard in host.heard.drain(..) {
-                let mut asked = Vec::from_iter(holds.iter().flatten().copied().chain([heard.0]));
-                asked.sort_unstable();
-                asked.dedup();
-                let done = |asked| {
-                    let start = host.starts.iter().rfind(|start| start.incarnation == asked);
-                    let mut done = start.map(|it| it.counted.clone()).unwrap_or_default();
-                    done.insert(0..start.map_or(0, |it| it.floor));
-                    (asked, done)
-                };
-                let (done, is_for_each_server) =
-                    (asked.into_iter().map(done).collect(), holds.is_none());
-                receipts.push(Receipt { host: name.clone(), heard, done, is_for_each_server });
+            host.take_receipts(name, &mut receipts);
+            for (second, jobs) in host.doubts.settle(&host.debts, *unsettled.start(), charges) {
+                host.enter(pages, Entry::Doubted(second, jobs));
             }
-            host.doubts.settle(&host.debts, *unsettled.start(), charges);
-            host.calls.forget_settled(&unsettled);
-            host.starts.retain(|start| age.saturating_sub(start.heard) <= MEMORY);
-            host.debts.forget_before(now_second.saturating_sub(MEMORY));
-            !host.starts.is_empty() || !host.debts.is_empty()
+            if host.calls.forget_settled(&unsettled) {
+                host.enter(pages, Entry::Calls(host.calls.clone()));
+            }
+            host.forget_expired(pages, (age, now_second));
+            if host.is_empty() {
+                self.gateways.remove(name);
+                pages.handle_gone(host.number);
+            }
+            !host.is_empty()
         });
         receipts
     }
 }
+
+#[cfg(test)]
+mod tests;

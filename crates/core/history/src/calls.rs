@@ -14,16 +14,18 @@ pub(crate) struct Calls {
     /// The second that the host's newest delta closed.
     last: u64,
     /// Each job, its first second or 0 once that is settled, and the second after its last once a later one has been
-    /// closed without it. Each seal writes these for every host, so the numbers are kept small.
+    /// closed without it. Every host has these, so the numbers are kept small.
     lives: Vec<(JobId, u64, Option<u64>)>,
 }
 
 impl Calls {
     /// The host has closed `second` with these `jobs`. After a step back of time, its newest delta has an earlier one.
-    pub fn handle_closed(&mut self, (second, jobs): &(u64, Vec<JobId>), is_newest: bool) {
+    /// Returns whether that may have changed more than [`Calls::reach`] would.
+    pub fn handle_closed(&mut self, (second, jobs): &(u64, Vec<JobId>), is_newest: bool) -> bool {
         if *second <= self.last && !is_newest {
-            return;
+            return false;
         }
+        let mut has_changed = *second < self.last;
         // A new agent may not have heard from the router yet, so the seconds up to its first are still owed.
         let end = self.last.saturating_add(TRUSTED_SECONDS).min(second.saturating_add(1));
         let mut new = Vec::from_iter(jobs.iter().copied().filter_map(callee_of));
@@ -32,12 +34,19 @@ impl Calls {
         for (job, start, ended) in self.lives.iter_mut().filter(|life| life.2.is_none()) {
             match new.binary_search(job) {
                 Ok(at) => (is_known[at], *start) = (true, *second.min(start)),
-                Err(_) => *ended = Some(end),
+                Err(_) => (*ended, has_changed) = (Some(end), true),
             }
         }
+        has_changed |= is_known.contains(&false);
         let begun = new.into_iter().zip(is_known).filter(|(_, is_known)| !is_known);
         self.lives.extend(begun.map(|(job, _)| (job, *second, None)));
         self.last = *second;
+        has_changed
+    }
+
+    /// The host has closed `second` with the same jobs as before.
+    pub fn reach(&mut self, second: u64) {
+        self.last = self.last.max(second);
     }
 
     pub fn lives(&self) -> impl Iterator<Item = Life> {
@@ -49,9 +58,13 @@ impl Calls {
     }
 
     /// Keeps the ended lives only if they reach into the `unsettled` seconds, or just beyond, and no earlier start.
-    pub fn forget_settled(&mut self, unsettled: &std::ops::RangeInclusive<u64>) {
-        self.lives.retain(|(.., end)| end.is_none_or(|end| unsettled.contains(&end)));
-        self.lives.iter_mut().filter(|it| it.1 <= *unsettled.start()).for_each(|it| it.1 = 0);
+    /// Returns whether it forgot anything.
+    pub fn forget_settled(&mut self, unsettled: &std::ops::RangeInclusive<u64>) -> bool {
+        let is_over =
+            |it: &mut (_, _, Option<u64>)| it.2.is_some_and(|end| !unsettled.contains(&end));
+        let ended = self.lives.extract_if(.., is_over).count();
+        let begun = self.lives.iter_mut().filter(|it| (1..=*unsettled.start()).contains(&it.1));
+        ended + begun.map(|it| it.1 = 0).count() > 0
     }
 }
 

@@ -11,9 +11,6 @@ use tailbound_model::JobId;
 
 use crate::block::{Builder, Row};
 
-/// A debt that is forgotten can no longer be paid, so its seconds stay uncovered.
-const MAX_DEBTS: usize = 128;
-
 /// The fleet seconds in which, by the ledger, one measured task may have served requests.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Life {
@@ -80,67 +77,117 @@ impl Debts {
         self.0.is_empty()
     }
 
+    /// The place of the first debt that has `second` or a later one.
+    fn first_after(&self, second: u64) -> usize {
+        self.0.partition_point(|(seconds, _)| seconds.end <= second)
+    }
+
     /// The job of each task that is owed in `second`.
     pub fn at(&self, second: u64) -> &[JobId] {
-        let debt = self.0.get(self.0.partition_point(|(seconds, _)| seconds.end <= second));
+        let debt = self.0.get(self.first_after(second));
         debt.filter(|(seconds, _)| seconds.start <= second).map_or(&[], |(_, jobs)| jobs)
     }
 
-    /// The host has not reported `seconds`. What it owes of them already is not charged again.
-    pub fn charge(&mut self, seconds: Range<u64>, lives: &[Life], charges: &mut Charges) {
-        let known = lives.iter().map(|life| &life.seconds).chain(self.0.iter().map(|it| &it.0));
-        let edges = known.flat_map(|it| [it.start, it.end]).filter(|edge| seconds.contains(edge));
+    /// The host has not reported `seconds`, in which it had these `lives`, in the order of their jobs. What it owes
+    /// of them already is not charged again. Yields the debts that change, for [`Debts::owe`].
+    pub fn charge(
+        &self,
+        seconds: Range<u64>,
+        lives: &[Life],
+        charges: &mut Charges,
+    ) -> Vec<(Range<u64>, Vec<JobId>)> {
+        let later = self.0[self.first_after(seconds.start)..].iter().map(|it| &it.0);
+        let near = later.take_while(|owed| owed.start < seconds.end);
+        let edges = lives.iter().map(|life| &life.seconds).chain(near);
+        let edges = edges.flat_map(|it| [it.start, it.end]).filter(|edge| seconds.contains(edge));
         let mut edges = Vec::from_iter(edges.chain([seconds.start, seconds.end]));
         edges.sort_unstable();
         edges.dedup();
-        for piece in edges.windows(2).map(|pair| pair[0]..pair[1]) {
+        let changed = |piece: Range<u64>| {
+            let (mut more, owed) = (Vec::with_capacity(lives.len()), self.at(piece.start));
             let alive = lives.iter().filter(|life| life.seconds.contains(&piece.start));
-            let (mut more, owed) = (Vec::from_iter(alive.map(|it| it.job)), self.at(piece.start));
+            more.extend(alive.map(|it| it.job));
             for job in owed {
                 more.iter().position(|it| it == job).map(|at| more.swap_remove(at));
             }
-            if !more.is_empty() {
-                charges.add(&more, &piece, 1);
-                more.extend(owed);
-                more.sort_unstable();
-                self.set(piece, more);
+            more.first()?;
+            charges.add(&more, &piece, 1);
+            more.extend(owed);
+            more.sort_unstable();
+            Some((piece, more))
+        };
+        edges.windows(2).map(|pair| pair[0]..pair[1]).filter_map(changed).collect()
+    }
+
+    /// No jobs, if they are those of the last debt that begins before `second`.
+    pub fn shortened(&self, second: u64, jobs: Vec<JobId>) -> Vec<JobId> {
+        let before = self.0[..self.0.partition_point(|it| it.0.start < second)].last();
+        if before.is_some_and(|it| it.1 == jobs) { Vec::new() } else { jobs }
+    }
+
+    /// Takes `jobs` as [`Debts::shortened`] gives them. `seconds` lie within one debt, or touch none.
+    pub fn owe(&mut self, seconds: Range<u64>, jobs: Vec<JobId>) {
+        let mut next = self.cut(&seconds);
+        match self.0[..next].last_mut().filter(|_| jobs.is_empty()) {
+            Some((before, _)) if before.end == seconds.start => before.end = seconds.end,
+            before => {
+                let jobs = before.map_or(jobs, |it| it.1.clone());
+                self.0.insert(next, (seconds, jobs));
+                next += 1;
             }
+        }
+        if let [this, after, ..] = &self.0[next - 1..]
+            && (this.0.end, &this.1) == (after.0.start, &after.1)
+        {
+            self.0[next - 1].0.end = self.0.remove(next).0.end;
         }
     }
 
     /// The host has now reported `second` whole.
-    pub fn pay(&mut self, second: u64, charges: &mut Charges) {
-        let (owed, seconds) = (self.at(second), second..second.saturating_add(1));
-        if !owed.is_empty() {
-            charges.add(owed, &seconds, -1);
-            self.set(seconds, Vec::new());
-        }
+    pub fn pay(&mut self, second: u64) {
+        self.cut(&(second..second.saturating_add(1)));
     }
 
-    /// `seconds` lie within one debt, or touch none.
-    fn set(&mut self, seconds: Range<u64>, jobs: Vec<JobId>) {
-        let mut at = self.0.partition_point(|(owed, _)| owed.end <= seconds.start);
-        if self.0.get(at).is_some_and(|(owed, _)| owed.start <= seconds.start) {
-            let (old, owed) = self.0.remove(at);
-            let before =
-                (old.start < seconds.start).then(|| (old.start..seconds.start, owed.clone()));
-            let after = (seconds.end < old.end).then_some((seconds.end..old.end, owed));
-            let place = at;
-            at += usize::from(before.is_some());
-            self.0.splice(place..place, before.into_iter().chain(after));
+    /// Takes out `seconds`, which lie within one debt or touch none, and returns the place of the next debt.
+    fn cut(&mut self, seconds: &Range<u64>) -> usize {
+        let at = self.first_after(seconds.start);
+        let Some((owed, jobs)) = self.0.get_mut(at).filter(|it| it.0.start <= seconds.start) else {
+            return at;
+        };
+        let (before, after) = (owed.start..seconds.start, seconds.end..owed.end);
+        let next = at + usize::from(!before.is_empty());
+        match (before.is_empty(), after.is_empty()) {
+            (true, true) => drop(self.0.remove(at)),
+            (true, false) => *owed = after,
+            (false, true) => *owed = before,
+            (false, false) => {
+                *owed = before;
+                let after = (after, jobs.clone());
+                self.0.insert(next, after);
+            }
         }
-        if !jobs.is_empty() {
-            self.0.insert(at, (seconds, jobs));
-        }
-        self.0.dedup_by(|next, last| {
-            let joins = last.0.end == next.0.start && last.1 == next.1;
-            last.0.end = if joins { next.0.end } else { last.0.end };
-            joins
-        });
-        self.0.drain(..self.0.len().saturating_sub(MAX_DEBTS));
+        next
     }
 
     pub fn forget_before(&mut self, second: u64) {
-        self.0.retain(|(seconds, _)| seconds.end > second);
+        self.0.drain(..self.first_after(second));
+    }
+
+    /// Empties each list that is the same as the one before, for storing.
+    pub fn shorten(&mut self) {
+        for at in (1..self.0.len()).rev() {
+            if self.0[at].1 == self.0[at - 1].1 {
+                self.0[at].1.clear();
+            }
+        }
+    }
+
+    /// Undoes that.
+    pub fn lengthen(&mut self) {
+        for at in 1..self.0.len() {
+            if self.0[at].1.is_empty() {
+                self.0[at].1 = self.0[at - 1].1.clone();
+            }
+        }
     }
 }

@@ -2,19 +2,20 @@
 //!
 //! Such a task is in the second's cell and in its holes. A query expects it once, and takes it as unmeasured.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
 
-use crate::debts::{Charges, Debts};
+use crate::debts::{Charges, Debts, Life};
 
-/// A doubt that is forgotten can no longer be lifted.
-const MAX_DOUBTS: usize = 256;
 /// Only a few seconds are unsettled, but each step back of time leaves one more.
 const MAX_ROSTERS: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Doubts {
-    /// Seconds, each with the job of every task that is in doubt. A second that two agents closed is there twice.
+    /// Owed seconds, in order, each with the job of every task that is in doubt. A second that two agents closed
+    /// is there twice.
     charged: Vec<(u64, Vec<JobId>)>,
     /// The closed seconds that are neither whole nor owed yet, each with its tasks. Every host's newest is one, so
     /// they are not written. A new leader has `None`, and doubts all that the ledger lists.
@@ -22,52 +23,100 @@ pub(crate) struct Doubts {
     rosters: Vec<(u64, Option<Vec<JobId>>)>,
 }
 
-/// Those of the `owed` tasks that are on the `roster`.
-fn reported(owed: &[JobId], roster: Option<&[JobId]>) -> Vec<JobId> {
-    let mut left = Vec::from(roster.unwrap_or(owed));
-    let take = |job: &JobId| left.iter().position(|it| it == job).map(|at| left.swap_remove(at));
-    owed.iter().filter_map(take).collect()
+/// Those of the `owed` tasks, which are in order, that are on the `roster`.
+fn reported(owed: impl Iterator<Item = JobId>, roster: Option<Vec<JobId>>) -> Vec<JobId> {
+    let Some(mut roster) = roster else { return owed.collect() };
+    roster.sort_unstable();
+    let mut owed = owed.peekable();
+    roster.retain(|job| {
+        while owed.next_if(|it| it < job).is_some() {}
+        owed.next_if_eq(job).is_some()
+    });
+    roster
 }
 
 impl Doubts {
     /// An agent has closed `second`, which is not whole yet.
-    pub fn handle_closed(&mut self, second: u64, roster: &[JobId]) {
-        self.rosters.extend((!roster.is_empty()).then(|| (second, Some(roster.into()))));
+    pub fn handle_closed(&mut self, second: u64, roster: Vec<JobId>) {
+        self.rosters.extend((!roster.is_empty()).then_some((second, Some(roster))));
     }
 
     /// The same, but an earlier leader heard it.
     pub fn handle_closed_earlier(&mut self, second: u64) {
-        if self.charged.iter().all(|(charged, _)| *charged != second) {
+        if self.places(second).is_empty() {
             self.rosters.push((second, None));
         }
     }
 
-    /// The host has now reported `second` whole.
-    pub fn lift(&mut self, second: u64, charges: &mut Charges) {
+    fn places(&self, second: u64) -> Range<usize> {
+        let first = self.charged.partition_point(|it| it.0 < second);
+        first..self.charged.partition_point(|it| it.0 <= second)
+    }
+
+    /// The host has now reported `second` whole. If it was owed, [`Doubts::lift`] must follow.
+    pub fn handle_whole(&mut self, second: u64, charges: &mut Charges) {
         self.rosters.retain(|(closed, _)| *closed != second);
-        for (_, jobs) in self.charged.extract_if(.., |(charged, _)| *charged == second) {
-            charges.doubt(&jobs, second, -1);
-        }
+        self.charged[self.places(second)].iter().for_each(|it| charges.doubt(&it.1, second, -1));
     }
 
-    /// Notes what is in doubt of the tasks that are `alive` in a second that is not settled.
-    pub fn note_awaited(&self, second: u64, alive: &[JobId], awaited: &mut Charges) {
+    pub fn lift(&mut self, second: u64) {
+        self.charged.drain(self.places(second));
+    }
+
+    /// Notes what is in doubt of the `lives`, which are in the order of their jobs, in a second that is not settled.
+    pub fn note_awaited(&self, second: u64, lives: &[Life], awaited: &mut Charges) {
         for (_, roster) in self.rosters.iter().filter(|(closed, _)| *closed == second) {
-            awaited.doubt(&reported(alive, roster.as_deref()), second, 1);
+            let alive = lives.iter().filter(|life| life.seconds.contains(&second));
+            awaited.doubt(&reported(alive.map(|life| life.job), roster.clone()), second, 1);
         }
     }
 
-    /// Doubts what is both reported and owed. The `debts` have every second before `settled`.
-    pub fn settle(&mut self, debts: &Debts, settled: u64, charges: &mut Charges) {
+    /// Doubts what is both reported and owed, and yields that for [`Doubts::charge`]. The `debts` have every second
+    /// before `settled`.
+    pub fn settle(
+        &mut self,
+        debts: &Debts,
+        settled: u64,
+        charges: &mut Charges,
+    ) -> Vec<(u64, Vec<JobId>)> {
         let is_due =
             |(second, _): &mut (u64, _)| *second < settled || !debts.at(*second).is_empty();
+        let mut due = Vec::new();
         for (second, roster) in self.rosters.extract_if(.., is_due) {
-            let jobs = reported(debts.at(second), roster.as_deref());
-            charges.doubt(&jobs, second, 1);
-            self.charged.push((second, jobs));
+            let owed = debts.at(second);
+            let jobs = reported(owed.iter().copied(), roster);
+            if !jobs.is_empty() {
+                charges.doubt(&jobs, second, 1);
+                due.push((second, if jobs == owed { Vec::new() } else { jobs }));
+            }
         }
-        self.charged.retain(|(second, jobs)| !jobs.is_empty() && !debts.at(*second).is_empty());
-        self.charged.drain(..self.charged.len().saturating_sub(MAX_DOUBTS));
         self.rosters.drain(..self.rosters.len().saturating_sub(MAX_ROSTERS));
+        due
+    }
+
+    /// No `jobs` stand for all that are owed in that second.
+    pub fn charge(&mut self, second: u64, jobs: Vec<JobId>, debts: &Debts) {
+        let jobs = if jobs.is_empty() { debts.at(second).into() } else { jobs };
+        self.charged.insert(self.places(second).end, (second, jobs));
+    }
+
+    pub fn keep_owed(&mut self, debts: &Debts) {
+        self.charged.retain(|(second, _)| !debts.at(*second).is_empty());
+    }
+
+    pub fn sort(&mut self) {
+        self.charged.sort_by_key(|(second, _)| *second);
+    }
+
+    /// Empties each list that has all that is owed in its second, for storing.
+    pub fn shorten(&mut self, debts: &Debts) {
+        self.charged.iter_mut().filter(|it| it.1 == debts.at(it.0)).for_each(|it| it.1.clear());
+    }
+
+    /// Undoes that.
+    pub fn lengthen(&mut self, debts: &Debts) {
+        for (second, jobs) in self.charged.iter_mut().filter(|it| it.1.is_empty()) {
+            *jobs = debts.at(*second).into();
+        }
     }
 }

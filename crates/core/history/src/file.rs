@@ -94,8 +94,13 @@ pub(crate) fn load<T: DeserializeOwned + Default>(
     file: Option<File>,
 ) -> Result<T, Unreadable> {
     let Some(file) = file else { return Ok(T::default()) };
+    decode(file, &checked(files, file)?)
+}
+
+/// All of a file, if it passes its checksum.
+pub(crate) fn checked(files: &impl Files, file: File) -> Result<Bytes, Unreadable> {
     let content = files.read(file, 0..file.bytes)?;
-    if file.is(&content) { decode(file, &content) } else { Err(Unreadable::Damaged(file)) }
+    if file.is(&content) { Ok(content) } else { Err(Unreadable::Damaged(file)) }
 }
 
 /// Decodes a part of `file` that has passed its checksum.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use tailbound_model::{HostName, Mono};
+use tailbound_model::{HostName, Mono, cluster_version};
 
 use crate::{Draft, File, Files, Life, Manifest, Outcome, Receipt, Sealer, Unreadable};
 
@@ -25,7 +25,9 @@ impl Files for Ideal {
 impl Ideal {
     /// A new leader's.
     pub fn sealer(&self, now: Mono) -> Sealer {
-        Sealer::open((now, 0), &self.manifest, self).expect("it has every file")
+        let mut sealer = Sealer::open((now, 0), &self.manifest, self).expect("it has every file");
+        sealer.handle_cluster_version(cluster_version::LATEST);
+        sealer
     }
 
     /// Commits a seal and the upkeep that is due. `None` if another sealer has sealed since this one was opened.

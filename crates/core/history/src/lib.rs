@@ -22,11 +22,13 @@ mod ideal;
 mod import;
 mod inbox;
 mod manifest;
+mod pages;
 
 mod query;
 
 mod rollup;
 mod sealer;
+mod start;
 mod steps;
 mod totals;
 mod upkeep;

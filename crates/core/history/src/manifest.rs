@@ -93,6 +93,10 @@ pub(crate) struct Seal {
     pub holes: Option<(Range<u64>, File)>,
     pub awaited: Option<File>,
     pub progress: Progress,
+    /// The oldest earlier seal whose file of the books is still needed, or 0 if none is.
+    pub books_from: u64,
+    /// Whether its leader found [`Manifest::has_torn_books`], and began with none.
+    pub forgets: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,6 +172,10 @@ pub struct Manifest {
     pub(crate) blind: Ranges,
     /// Deltas that were made in these seconds may have been counted by books that are lost.
     pub(crate) forgotten: Range<u64>,
+    /// The pages that come before [`Manifest::books`], the oldest first.
+    pub(crate) earlier_books: Vec<File>,
+    /// Whether one of those is lost. The leader that wrote it still has the books, and writes them again.
+    pub(crate) has_torn_books: bool,
 }
 
 impl Manifest {
@@ -236,7 +244,14 @@ impl Manifest {
         Ok(())
     }
 
-    fn seal(&mut self, Seal { books, names, seconds, holes, awaited, progress }: &Seal) {
+    fn seal(&mut self, seal: &Seal) {
+        let Seal { books, names, seconds, holes, awaited, progress, books_from, forgets } = seal;
+        if *forgets {
+            self.forgotten = self.forgotten_without_books();
+        }
+        self.earlier_books.extend(self.books);
+        self.earlier_books.retain(|page| *books_from != 0 && page.number >= *books_from);
+        self.has_torn_books &= *books_from != 0;
         (self.books, self.awaited, self.progress) = (Some(*books), *awaited, progress.clone());
         self.names = names.or(self.names);
         self.holes.extend(holes.clone());
@@ -279,12 +294,20 @@ impl Manifest {
         rest
     }
 
+    /// What [`Manifest::forgotten`] becomes if the books are lost now.
+    pub(crate) fn forgotten_without_books(&self) -> Range<u64> {
+        self.progress.latest.saturating_sub(MEMORY)..self.progress.latest + HOSTS_AHEAD_SECONDS
+    }
+
     /// Does without a file, by its finer or coarser copy if it has one.
     fn lose(&mut self, file: File) {
         if self.books.take_if(|books| *books == file).is_some() {
-            let latest = self.progress.latest;
-            self.forgotten = latest.saturating_sub(MEMORY)..latest + HOSTS_AHEAD_SECONDS;
+            self.forgotten = self.forgotten_without_books();
+            (self.earlier_books, self.has_torn_books) = (Vec::new(), false);
             self.numbers[Lane::Seals as usize] += 1;
+        }
+        if self.earlier_books.contains(&file) {
+            (self.earlier_books, self.has_torn_books) = (Vec::new(), true);
         }
         if self.awaited.take_if(|awaited| *awaited == file).is_some() {
             self.progress.heard_until = self.progress.until;
@@ -330,6 +353,7 @@ impl Manifest {
         });
         self.books
             .iter()
+            .chain(&self.earlier_books)
             .chain(&self.names)
             .chain(&self.awaited)
             .chain(self.holes.iter().map(|(_, file)| file))

@@ -89,7 +89,10 @@ pub struct Sealer {
     term: u64,
     /// The number of the last seal that it knows to be committed.
     number: u64,
+    cluster_version: u32,
     books: Books,
+    /// See [`Seal::forgets`].
+    forgets: bool,
     names: Names,
     has_new_names: bool,
     /// The latest marks of unreachable seconds. One that is forgotten stands, whatever callers report.
@@ -110,17 +113,24 @@ impl Sealer {
         manifest: &Manifest,
         files: &impl Files,
     ) -> Result<Self, Unreadable> {
-        let mut books: Books = load(files, manifest.books)?;
+        let (pages, forgets) =
+            (manifest.earlier_books.iter().chain(&manifest.books), manifest.has_torn_books);
+        let mut books = Books::load(files, pages.copied().filter(|_| !forgets))?;
         books.resume(manifest.progress.until);
         Ok(Self {
             term,
             number: manifest.number(Lane::Seals),
+            cluster_version: 0,
             books,
+            forgets,
             names: load(files, manifest.names)?,
             has_new_names: false,
             unreached: BTreeSet::new(),
             progress: manifest.progress.clone(),
-            forgotten: manifest.forgotten.clone(),
+            forgotten: match forgets {
+                true => manifest.forgotten_without_books(),
+                false => manifest.forgotten.clone(),
+            },
             aged: (manifest.progress.age, now),
             open: Open::default(),
             sealed: None,
@@ -141,9 +151,14 @@ impl Sealer {
         }
     }
 
+    /// Until it is told of version 4, it writes the books whole at each seal, so that release 0.6 can lead next.
+    pub fn handle_cluster_version(&mut self, version: u32) {
+        self.cluster_version = version;
+    }
+
     /// Whether it has heard nobody since its last seal, and knows of no gateway.
     pub fn is_idle(&self) -> bool {
-        !self.open.has_heard && self.books.gateways().next().is_none()
+        !self.open.has_heard && self.books.gateways().is_empty()
     }
 
     /// Whether it should be given another bundle before its next seal.
@@ -161,12 +176,11 @@ impl Sealer {
         let age = self.age(now);
         self.open.has_heard = true;
         let Open { vouched, charges, .. } = &mut self.open;
-        let is_new =
-            self.books.admit((age, &self.forgotten), &bundle.contributors, charges, |it| {
-                let [measured, spans] = vouched.entry((it.second, it.job)).or_default();
-                *measured = measured.saturating_add(it.measured);
-                *spans = spans.saturating_add(it.spans_measured);
-            });
+        let is_new = self.books.admit((age, &self.forgotten), bundle.contributors, charges, |it| {
+            let [measured, spans] = vouched.entry((it.second, it.job)).or_default();
+            *measured = measured.saturating_add(it.measured);
+            *spans = spans.saturating_add(it.spans_measured);
+        });
         for ((second, number), cell) in bundle.cells.into_iter().filter(|_| is_new) {
             let requests = cell.series.requests();
             if let Some(job) = callee_of(number).filter(|_| requests.count() > requests.errors())
@@ -223,19 +237,16 @@ impl Sealer {
             return None;
         }
         let stretches = self.advance(now, now_second);
-        let (newest, mut late) = (self.progress.until..now_second, BTreeMap::new());
+        let (newest, mut awaited) = (self.progress.until..now_second, Charges::default());
+        let (seconds, mut gateways) = ((&stretches[..], &newest), self.books.gateways().clone());
         for (name, lives) in hosts {
-            let lives = self.books.if_late((&stretches, &newest), name, lives);
-            late.extend((!lives.is_empty()).then(|| (name.clone(), lives)));
+            if name.is_gateway() {
+                gateways.remove(name);
+            }
+            self.books.settle(seconds, (name, lives), (&mut self.open.charges, &mut awaited));
         }
-        for name in self.books.gateways() {
-            late.entry(name.clone())
-                .or_insert_with(|| self.books.if_late((&stretches, &newest), name, []));
-        }
-        let mut awaited = Charges::default();
-        for (name, lives) in late.iter().filter(|(_, lives)| !lives.is_empty()) {
-            self.books.settle(&stretches, (name, lives), &mut self.open.charges);
-            self.books.note_awaited(&newest, (name, lives), &mut awaited);
+        for name in &gateways {
+            self.books.settle(seconds, (name, []), (&mut self.open.charges, &mut awaited));
         }
         let receipts = self.books.close(self.progress.age, now_second, &mut self.open.charges);
 
@@ -247,14 +258,17 @@ impl Sealer {
         let part = |(minute, (seconds, block)): (u64, (u64, Builder))| {
             (minute, Part { file: name(block.finish()), seconds })
         };
+        let (books, books_from) = self.books.write(number, self.cluster_version);
         let seal = Seal {
             seconds: open.seconds().into_iter().map(part).collect(),
-            books: name(tailbound_codec::encode(&self.books).into()),
+            books: name(books),
             names: mem::take(&mut self.has_new_names)
                 .then(|| name(tailbound_codec::encode(&self.names).into())),
             holes: open.charges.into_block().map(|(span, block)| (span, name(block.finish()))),
             awaited: awaited.into_block().map(|(_, block)| name(block.finish())),
             progress: self.progress.clone(),
+            books_from,
+            forgets: mem::take(&mut self.forgets),
         };
         self.sealed = Some((seal.books, receipts));
         Some(Draft::new(Change { number, edit: Edit::Seal(Box::new(seal)) }, files))
@@ -294,6 +308,9 @@ impl Sealer {
             |(books, _): &mut (File, _)| number == books.number && manifest.books == Some(*books);
         let Some((_, receipts)) = self.sealed.take_if(is_ours) else { return Outcome::Superseded };
         (self.number, self.forgotten) = (number, manifest.forgotten.clone());
+        if manifest.has_torn_books {
+            self.books.pages.begin_again();
+        }
         Outcome::Committed(receipts)
     }
 }

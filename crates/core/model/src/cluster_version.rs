@@ -89,6 +89,10 @@ pub const ADDED: &[Added] = &[
     (3, "EventKind", "ProxyCleared"),
     (4, "Seal", "folder"),
     (4, "Source", "InPlace"),
+    (4, "Seal", "books_from"),
+    (4, "Seal", "forgets"),
+    (4, "Manifest", "earlier_books"),
+    (4, "Manifest", "has_torn_books"),
 ];
 
 /// The version of this program.

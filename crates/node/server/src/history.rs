@@ -126,6 +126,7 @@ impl Cluster for Seat {
         }
         let promises = services()
             .filter_map(|job| Some((job.id, job.name(), job.spec().template.promise.as_ref()?)));
+        sealer.handle_cluster_version(ledger.cluster_version());
         sealer.handle_services(second, promises);
         sealer.handle_unreached(
             second,

@@ -88,6 +88,7 @@ impl World {
             "a relay cut off from a server" => self.relays[relay].cut = (index, until),
             "a host cut off" => (hosts[host].cut_until, hosts[host].relay) = (until, relay),
             "a host that hears no receipts" => hosts[host].deaf_until = until,
+            _ if hosts[host].overload.is_some_and(|it| it.spares_agent) => return io.now,
             _ => hosts[host].crash(until, kind == "an agent's crash", &mut self.truth),
         }
         io.note(kind);

@@ -58,12 +58,25 @@ struct Held {
     requests: Vec<((u64, JobId), u64)>,
 }
 
+/// A time in which a host may send only so many deltas a second, besides those that are over their target.
+#[derive(Clone, Copy)]
+pub struct Overload {
+    pub until: Mono,
+    pub limit: f32,
+    /// Of so many seconds, all but one are bad.
+    pub good_every: u64,
+    /// Whether its agent never crashes, so that one start has all the gaps.
+    pub spares_agent: bool,
+}
+
 pub struct Host {
     pub name: HostName,
     pub relay: usize,
     pub cut_until: Mono,
     /// It can send, but hears no receipt.
     pub deaf_until: Mono,
+    pub overload: Option<Overload>,
+    allowance: Allowance,
     down_until: Mono,
     max_bytes: usize,
     tasks: Vec<Task>,
@@ -82,6 +95,8 @@ impl Host {
             relay: index % crate::world::RELAYS,
             cut_until: Mono(0),
             deaf_until: Mono(0),
+            overload: None,
+            allowance: Allowance::default(),
             down_until: Mono(0),
             max_bytes,
             tasks: Vec::new(),
@@ -173,23 +188,24 @@ impl Host {
         // A new agent may never learn of a task that served into its first second.
         let seen = jobs.into_iter().filter(|_| !is_first || io.random.random_bool(0.5));
         let bundle = self.measure(Vec::from_iter(seen), io, second);
-        outbox.push(io.now, bundle, None);
-        let (_, bundle) = outbox.poll(io.now, &mut Allowance::default()).remove(0);
         let counts = bundle.cells.iter().map(|(key, it)| (*key, it.series.requests().count()));
-        let (one, requests) = (&bundle.contributors[0], Vec::from_iter(counts));
+        let requests = Vec::from_iter(counts);
+        outbox.push(io.now, bundle, None);
+        let (start, sequence, _) = outbox.unconfirmed().last().unwrap();
         requests.iter().for_each(|((second, job), count)| truth.at(*job, *second).made += count);
-        self.held.push(Held { name: (one.incarnation, one.sequence), closes: second, requests });
+        self.held.push(Held { name: (start, sequence), closes: second, requests });
         self.note_dropped(&Vec::from_iter(outbox.unconfirmed().map(|it| (it.0, it.1))), truth);
         (self.outbox, self.closed) = (Some(outbox), second);
-        self.send(io, Way::New, bundle);
+        self.send_what_is_due(io);
     }
 
     /// Some tasks are vouched for at once, though the next delta may bring a last request. Others are two deltas later.
     fn measure(&mut self, jobs: Vec<JobId>, io: &mut Io, second: u64) -> Bundle {
         let mut bundle = delta(&self.name, second);
+        let is_bad = self.overload.is_some_and(|it| !second.is_multiple_of(it.good_every));
         let mut add = |key, count, tasks, measured| {
             let cell: &mut Cell = bundle.cells.entry(key).or_default();
-            cell.series.merge(&requests(count, 3));
+            cell.series.merge(&requests(count, if is_bad { 90 } else { 3 }));
             (cell.tasks, cell.measured) = (cell.tasks + tasks, cell.measured + measured);
         };
         for late in self.late.extract_if(.., |late| late.due == second) {
@@ -213,9 +229,20 @@ impl Host {
         bundle
     }
 
-    fn send(&self, io: &mut Io, way: Way, bundle: Bundle) {
-        if io.now >= self.cut_until {
-            io.send(Packet::ToRelay(self.relay, way, bundle));
+    fn send_what_is_due(&mut self, io: &mut Io) {
+        let limit = self.overload.filter(|it| io.now < it.until).map(|it| it.limit);
+        self.allowance.refill(io.now, limit);
+        let due = self.outbox.as_mut().map(|outbox| outbox.poll(io.now, &mut self.allowance));
+        for (way, mut bundle) in due.into_iter().flatten() {
+            if way != Way::New {
+                io.note(if way == Way::Alone { "a resend alone" } else { "a resend" });
+                if io.plant == Some(Plant::RenamesResends) {
+                    bundle.contributors[0].incarnation = Incarnation(io.random.random());
+                }
+            }
+            if io.now >= self.cut_until {
+                io.send(Packet::ToRelay(self.relay, way, bundle));
+            }
         }
     }
 
@@ -223,7 +250,6 @@ impl Host {
         let hears = io.now >= self.cut_until.max(self.deaf_until);
         let Some(outbox) = self.outbox.as_mut().filter(|_| hears) else { return };
         outbox.handle_receipt(receipt.heard, &receipt.done);
-        let lost = outbox.poll(io.now, &mut Allowance::default());
         self.held.retain(|Held { name: (start, sequence), requests, .. }| {
             let is_done =
                 receipt.done.iter().any(|(it, done)| it == start && done.contains(*sequence));
@@ -232,12 +258,6 @@ impl Host {
             }
             !is_done
         });
-        for (way, mut bundle) in lost {
-            io.note(if way == Way::Alone { "a resend alone" } else { "a resend" });
-            if io.plant == Some(Plant::RenamesResends) {
-                bundle.contributors[0].incarnation = Incarnation(io.random.random());
-            }
-            self.send(io, way, bundle);
-        }
+        self.send_what_is_due(io);
     }
 }

@@ -1,5 +1,6 @@
 //! One server and two hosts, through what takes too long for the simulation or is beyond its faults.
 
+mod backlog;
 mod clocks;
 mod owing;
 
@@ -9,7 +10,9 @@ use tailbound_feed::{
     ALL_BATCH, Allowance, Attempts, Bundle, Cell, Outbox, Window, WindowQuery, called,
 };
 use tailbound_history::{Change, Chore, Draft, Life, Manifest, Outcome, Sealer, Stale, Unreadable};
-use tailbound_model::{HostName, Incarnation, JobId, JobKey, Mono, Promise};
+use tailbound_model::{
+    HostName, Incarnation, JobId, JobKey, Mono, Promise, cluster_version::LATEST,
+};
 
 use crate::{
     disk::Disk,
@@ -41,6 +44,8 @@ struct Lone {
     /// How far the server's clock is ahead of the hosts'.
     server_ahead: i64,
     max_bytes: u64,
+    /// The cluster's.
+    version: u32,
     manifest: Manifest,
     disk: Disk,
     sealer: Sealer,
@@ -72,6 +77,7 @@ impl Lone {
             second: EPOCH,
             server_ahead: 0,
             max_bytes,
+            version: LATEST,
             manifest,
             disk,
             sealer,
@@ -96,6 +102,7 @@ impl Lone {
     fn draft_seal(&mut self) -> Draft {
         let promise = Promise { targets: vec![TARGET], rate: 200 };
         let second = self.second.saturating_add_signed(self.server_ahead);
+        self.sealer.handle_cluster_version(self.version);
         self.sealer.handle_services(second, self.service.iter().map(|name| (JOB, name, &promise)));
         let life = |host: &Host| Life { job: JOB, seconds: host.granted_for.clone() };
         let lives = self.hosts.iter().map(|host| (&host.name, vec![life(host); host.granted]));
@@ -115,6 +122,10 @@ impl Lone {
             host.outbox.handle_receipt(receipt.heard, &receipt.done);
             self.resent.extend(due(&mut host.outbox));
         }
+        self.keep_up();
+    }
+
+    fn keep_up(&mut self) {
         while let Some(chore) = self.manifest.next_chore(self.max_bytes) {
             self.commit(chore.draft(1, &self.manifest, &self.disk).unwrap());
         }

@@ -12,11 +12,14 @@ use world::{Plant, World};
 
 const SEEDS: u64 = 40;
 
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var_os("SEEDS").map_or(usual, |it| it.to_str().unwrap().parse().unwrap())
+}
+
 #[test]
 fn every_count_is_exact_and_no_coverage_is_overstated_through_all_faults() {
-    let seeds = std::env::var_os("SEEDS").map_or(SEEDS, |it| it.to_str().unwrap().parse().unwrap());
     let mut seen = std::collections::BTreeMap::<&str, u64>::new();
-    for seed in 0..seeds {
+    for seed in seeds(SEEDS) {
         let mut world = World::new(seed, None);
         if let Err(broken) = world.run() {
             panic!("seed {seed}, at {:?}: {broken}", world.io.now);
@@ -26,6 +29,16 @@ fn every_count_is_exact_and_no_coverage_is_overstated_through_all_faults() {
     println!("{seen:#?}");
     for needed in faults::KINDS.into_iter().chain(world::EVENTS) {
         assert!(seen.contains_key(needed), "no run had this: {needed}");
+    }
+}
+
+#[test]
+fn every_count_is_exact_after_a_long_overload_with_all_faults() {
+    for seed in seeds(8) {
+        let mut world = World::overloaded(seed);
+        if let Err(broken) = world.run() {
+            panic!("seed {seed}, at {:?}: {broken}", world.io.now);
+        }
     }
 }
 

@@ -233,6 +233,7 @@ impl Server {
             Some(Plant::ForgetsEndedLives) => io.second(),
             _ => self.manifest.settled_until(),
         };
+        sealer.handle_cluster_version(if io.now < io.upgraded_at { 3 } else { 4 });
         let lives = hosts.iter().map(|host| (&host.name, host.lives(forgotten_before)));
         (*seal, *seal_at, *sealed) =
             (sealer.seal((io.now, io.second()), lives), io.now + SEAL_INTERVAL, *counted);

@@ -10,7 +10,7 @@ use tailbound_model::{HostName, JobId, Mono};
 
 use crate::{
     disk::Disk,
-    host::Host,
+    host::{Host, Overload},
     server::{self, Message, Server},
     truth::Truth,
 };
@@ -22,6 +22,8 @@ const HOSTS: usize = 5;
 const EPOCH: u64 = 1_800_000_000 - 120;
 const TICK: Duration = Duration::from_millis(100);
 const STORMY_SECONDS: u64 = 400;
+/// Long enough for a host to hold back many hundreds of separate seconds.
+const OVERLOAD_SECONDS: u64 = 1500;
 /// After the last fault has ended, all must be whole within this.
 const HEALING_SECONDS: u64 = 120;
 /// What the latest minutes and the drafts take, with each file in a block of its own.
@@ -65,6 +67,8 @@ pub struct Io {
     pub tick: u64,
     pub random: Xoshiro256PlusPlus,
     pub plant: Option<Plant>,
+    /// From then on the cluster's version is 4.
+    pub upgraded_at: Mono,
     /// The chance that a packet is lost, and again that it is repeated or held up for seconds.
     pub trouble: f64,
     /// Servers on different sides cannot reach each other.
@@ -137,6 +141,7 @@ pub struct World {
     pub old_disks: Vec<Disk>,
     pub split_until: Mono,
     max_bytes: u64,
+    stormy_seconds: u64,
 }
 
 impl World {
@@ -148,8 +153,20 @@ impl World {
         let trouble = [0.0, 0.01, 0.05][random.random_range(0..3)];
         let (now, sides, (seen, packets)) = (Mono(0), vec![false; servers], Default::default());
         let (voters, (log, head)) = ((0..servers).map(server::name).collect(), Default::default());
+        let upgraded_at = now + Duration::from_secs([0, 0, 300][seed as usize % 3]);
         Self {
-            io: Io { now, tick: 0, random, plant, trouble, sides, seen, packets, sent: 0 },
+            io: Io {
+                now,
+                tick: 0,
+                random,
+                plant,
+                upgraded_at,
+                trouble,
+                sides,
+                seen,
+                packets,
+                sent: 0,
+            },
             raft: Raft { voters, term: 0, leader: None, log, head },
             hosts: (0..HOSTS).map(|index| Host::new(index, outbox_bytes)).collect(),
             relays: Default::default(),
@@ -158,18 +175,33 @@ impl World {
             old_disks: vec![Disk::default(); servers],
             split_until: Mono(0),
             max_bytes,
+            stormy_seconds: STORMY_SECONDS,
         }
+    }
+
+    /// The same faults go on for much longer. Meanwhile relays let hosts send little but their bad seconds.
+    pub fn overloaded(seed: u64) -> Self {
+        let mut world = Self { stormy_seconds: OVERLOAD_SECONDS, ..Self::new(seed, None) };
+        let until = Mono(0) + Duration::from_secs(OVERLOAD_SECONDS);
+        let kinds =
+            [(0.0, 2, true), (0.0, 4, true), (0.3, 3, true), (0.1, 2, false), (0.7, 1, false)];
+        for (host, (limit, good_every, spares_agent)) in world.hosts.iter_mut().zip(kinds) {
+            host.overload = Some(Overload { until, limit, good_every, spares_agent });
+        }
+        world
     }
 
     pub fn run(&mut self) -> Result<(), String> {
         let mut calm_from = Mono(0);
-        while self.io.second() < EPOCH + STORMY_SECONDS {
+        while self.io.second() < EPOCH + self.stormy_seconds {
             if self.io.random.random_bool(0.02) {
                 calm_from = calm_from.max(self.inflict());
             }
             self.step()?;
         }
         self.io.trouble = 0.0;
+        let overloads = self.hosts.iter().flat_map(|host| host.overload);
+        let calm_from = overloads.map(|it| it.until).fold(calm_from, Mono::max);
         while self.io.now < calm_from + Duration::from_secs(HEALING_SECONDS) {
             self.step()?;
         }

@@ -143,6 +143,7 @@ impl Cluster for Seat {
 
     fn seal(&self, sealer: &mut Sealer) -> Option<Draft> {
         let lives = [(&self.0.host.0, [Life { job: JOB, seconds: self.0.host.1..u64::MAX }])];
+        sealer.handle_cluster_version(tailbound_model::cluster_version::LATEST);
         sealer.seal((clock::now(), self.0.second.load(Relaxed)), lives.into_iter())
     }
 
