@@ -18,6 +18,8 @@ The same kind of mistake was in three more places. They were found by reading.
 | The oldest of over 2,048 starts of an agent | A delta that the host still held could count twice | A start that the host says it holds stays |
 | A start that was not heard for 25 hours, while a later agent kept its deltas until the newest was 24 hours old | The same | An inherited delta expires by its own date |
 
+The longer simulation also found that a host resent 16 deltas for each receipt, and not for each new delta. With a seal every 10 s, a backlog hardly shrank (seed 15). The rate no longer depends on the seals'.
+
 **Tests.** In `crates/core/history`, `every_count_is_exact_after_a_long_overload_with_all_faults` fails on the old rules at seed 0, with "fewer requests than were confirmed".
 `tests/history/lone/backlog.rs` checks after every seal that what is confirmed is exactly what is stored. `src/books/tests.rs` has the crash loop, and `host/outbox.rs` in `crates/core/feed` the inherited delta.
 

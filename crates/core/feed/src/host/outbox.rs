@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    ops::Range,
     time::Duration,
 };
 
@@ -28,6 +29,9 @@ const MERGED_TRIES: u32 = 4;
 /// So many old deltas go at each poll, or are resent for each new one. A backlog so clears over ten times as
 /// fast as it grew.
 const BURST: usize = 16;
+/// A receipt that names several new deltas earns a burst for each, up to so many, or slow seals would slow a
+/// backlog down. The first goes at once, and the others one a second while the next receipt is overdue.
+const MAX_BURSTS: u64 = 16;
 /// No floor is ordered for an older window.
 const JUDGED_WITHIN: Duration = Duration::from_secs(5);
 
@@ -132,7 +136,10 @@ pub struct Outbox {
     last: u64,
     /// The newest of this start's deltas that a receipt has named.
     heard: u64,
+    /// So many may be resent at the next poll.
     credit: usize,
+    /// The coming deltas that each renew that.
+    bursts: Range<u64>,
     has_unsent: bool,
     has_guessed: bool,
     /// The last delta that had anything in it.
@@ -154,6 +161,7 @@ impl Outbox {
             last: 0,
             heard: 0,
             credit: 0,
+            bursts: 0..0,
             has_unsent: false,
             has_guessed: false,
             last_busy: 0,
@@ -214,6 +222,9 @@ impl Outbox {
     /// Names and keeps a bundle of one delta, and returns its sequence. It was dated by the `guessed` clock, if any.
     pub fn push(&mut self, now: Mono, mut bundle: Bundle, guessed: Option<FleetTime>) -> u64 {
         self.last += 1;
+        if self.bursts.contains(&self.last) {
+            self.credit = BURST;
+        }
         for one in &mut bundle.contributors {
             (one.incarnation, one.sequence) = (self.incarnation, self.last);
         }
@@ -268,6 +279,7 @@ impl Outbox {
         }
         let is_news = heard.0 == self.incarnation && heard.1 > self.heard;
         if is_news {
+            self.bursts = self.last + 2..self.last + 1 + MAX_BURSTS.min(heard.1 - self.heard);
             (self.heard, self.credit) = (heard.1, BURST);
         }
         self.earlier.retain(|start, earlier| {

@@ -153,6 +153,16 @@ fn seals_and_receipts_are_no_larger_for_a_longer_backlog() {
 }
 
 #[test]
+fn a_host_resends_as_fast_when_seals_are_slow() {
+    let mut lone = Lone::new(u64::MAX);
+    lone.hosts[1].is_cut_off = true;
+    lone.run_sealing(400, 8);
+    lone.hosts[1].is_cut_off = false;
+    lone.run_sealing(48, 8);
+    assert_eq!(lone.kinds(EPOCH + 1..EPOCH + 440, 1), [WHOLE]);
+}
+
+#[test]
 fn a_leader_whose_clock_is_days_ahead_forgets_nothing_that_a_host_owes() {
     let mut backlog = Backlog::new(4);
     backlog.run(100, PATTERNS[1]);
