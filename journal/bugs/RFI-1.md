@@ -14,6 +14,4 @@ The tester's script now has 50 of 500.
 
 **Cost.** A request of the excluded route itself is unknown if it has a new name, fails and has no span in time. Many such make the promise `unmeasured`.
 
-**State.** Open again for a blank with no type. Since [one source](../one-source-for-requests.md) counts requests, the port applies the filter by the path alone ([CON-4](CON-4.md)), and both tests above have gone. So `/jobs/:id` in `exclude` also leaves out `/jobs/search`.
-
-**Expected failure.** `tests/known-bugs/moves/rfi-1-excluded-blank-hides-another-route.py` shows what is open.
+**Again.** Once [one source](../one-source-for-requests.md) counted requests, the port applied the filter by the path alone, and `/jobs/:id` hid `/jobs/search` again. The fix of [UNL-4](UNL-4.md) ends that, and its test replaces those above.

@@ -65,7 +65,7 @@ fn pattern(text: &str) -> Result<String, String> {
     if text.trim_end_matches('*').contains('*') {
         return Err("`*` only matches an ending; write a pattern such as \"GET /items/*\"".into());
     }
-    // A blank matches any part, so a pattern with a condition would allow more than it says.
+    // A router that ignored a condition would allow more than the pattern says.
     let has_condition = |part: &str| {
         let inside = |open, close| Some(part.strip_prefix(open)?.split_once(close)?.0);
         let kind = (inside('{', '}').and_then(|it| Some(it.split_once([':', '='])?.1)))
@@ -73,9 +73,9 @@ fn pattern(text: &str) -> Result<String, String> {
         kind.is_some_and(|kind| !["int", "path", "str", "string"].contains(&kind))
             || part.starts_with(':') && part.contains('(')
     };
-    if let Some(part) = text.split('/').find(|part| has_condition(part)) {
+    if let Some(part) = text.replace(":[^/]+}", "}").split('/').find(|part| has_condition(part)) {
         return Err(format!(
-            "the router cannot check the condition in {}; write a plain blank such as {{id}}, or {{id:int}}",
+            "the router cannot check the condition in {}; write {{id}} for an ID, or {{name:[^/]+}} for any text",
             quoted(part)
         ));
     }

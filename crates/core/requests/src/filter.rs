@@ -5,7 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use regex::bytes::Regex;
 use tailbound_model::SpanFilter;
 
-use crate::{protocol::METHODS, route_pattern};
+use crate::{
+    protocol::METHODS,
+    route_pattern::{self, AN_ID, ANY_PART},
+};
 
 /// What a request is known by. Any part may be empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,10 +58,11 @@ struct Pattern {
 }
 
 impl Pattern {
-    fn new(text: &str) -> Self {
+    fn new(text: &str, plain: &str) -> Self {
         let named = text.split_once(' ').filter(|(method, _)| !method.contains(['/', '{']));
         let (method, path) = named.map_or((None, text), |(method, path)| (Some(method), path));
-        let route = route_pattern::compile(path).map(|paths| (method.map(Into::into), paths));
+        let route =
+            route_pattern::compile(path, plain).map(|paths| (method.map(Into::into), paths));
         Self { text: text.into(), route, ..Self::default() }
     }
 
@@ -126,9 +130,10 @@ pub struct Patterns {
 impl Patterns {
     /// Those of `filter`.
     pub fn new(filter: &SpanFilter) -> Self {
-        let pattern = |text: &String| Pattern::new(text);
-        let [include, exclude] =
-            [&filter.include, &filter.exclude].map(|all| all.iter().map(pattern).collect());
+        let all =
+            |texts: &[String], plain| texts.iter().map(|it| Pattern::new(it, plain)).collect();
+        // Another route that passes for an excluded one has its failures hidden.
+        let (include, exclude) = (all(&filter.include, ANY_PART), all(&filter.exclude, AN_ID));
         Self { include, exclude, ..Self::default() }
     }
 
@@ -261,6 +266,46 @@ mod tests {
             let filter = patterns(&[&format!("GET /files/{blank}")], &[]);
             assert!(filter.counts_at_port(&get("/files/c/d/e")), "{blank}");
         }
+    }
+
+    #[test]
+    fn a_plain_blank_that_excludes_takes_ids_and_never_a_word() {
+        let excludes = |route: &str, part: &str| {
+            patterns(&[], &[route]).verdict_without_span("POST", &format!("/carts/{part}?a=1"))
+                == Some(Verdict::Excluded)
+        };
+        let ids = [
+            "7",
+            "123e4567-E89b-12d3-a456-426614174000",
+            "01ARZ3NDEKTSV4RRFFQ69G5FAV",
+            "507f1f77bcf86cd799439011",
+        ];
+        let words = [
+            "checkout",
+            "add",
+            "decade",
+            "2fa",
+            "3d-secure-authenticate",
+            "v2",
+            "sha256",
+            "@me",
+            "check%6Fut",
+            "7:pay",
+            "7;pay",
+            "7.pay",
+            "7/pay",
+            "..",
+            "",
+        ];
+        for blank in [":id", ":cart", "{id}", "<id>", "<string:id>", "{id:str}", "{id:guid}"] {
+            let route = format!("POST /carts/{blank}");
+            ids.iter().for_each(|id| assert!(excludes(&route, id), "{blank} {id}"));
+            words.iter().for_each(|word| assert!(!excludes(&route, word), "{blank} {word}"));
+        }
+        assert!(
+            excludes("/carts/:id/items", "7/items") && !excludes("/carts/:id/items", "all/items")
+        );
+        assert!(excludes("/carts/{name:[^/]+}/items", "ann/items"));
     }
 
     #[test]

@@ -2,19 +2,23 @@
 
 use regex::bytes::{Regex, RegexBuilder};
 
-const ONE_PART: &str = "[^/]+";
+/// Any text can fill a blank, where a match that is too wide does no harm.
+pub(crate) const ANY_PART: &str = "[^/]+";
+/// A number, a UUID, a ULID or a long hexadecimal. No word is one, so `/carts/:id` is not `/carts/checkout`.
+pub(crate) const AN_ID: &str = "[0-9]+|[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}\
+                                |[0-7][0-9A-HJKMNP-TV-Z]{25}|[[:xdigit:]]{16,}";
 /// Bounds what a job file can make a proxy compile, and the work for each byte of a path.
 const MAX_COMPILED_BYTES: usize = 256 << 10;
 
-/// The paths that fill the route's blanks, if it has any.
-pub(crate) fn compile(route: &str) -> Option<Regex> {
+/// The paths that fill the route's blanks, if it has any. `plain` fills those that say nothing else.
+pub(crate) fn compile(route: &str, plain: &str) -> Option<Regex> {
     let (mut rest, ending) = route.strip_suffix('*').map_or((route, "$"), |start| (start, ""));
     let (mut expression, mut has_blank) = (String::from("^"), false);
     // A blank begins a part, or follows another after one separator, as in `{name}.{kind}`.
     let (mut may_be_blank, mut follows_blank) = (true, false);
     while let Some(next) = rest.chars().next() {
         if let Some((blank, after)) = split_blank(rest).filter(|_| may_be_blank) {
-            expression += &format!("(?:{})", filling(blank));
+            expression += &format!("(?:{})", filling(blank).unwrap_or(plain));
             (rest, has_blank, may_be_blank, follows_blank) = (after, true, false, true);
         } else {
             let (text, after) = rest.split_at(next.len_utf8());
@@ -59,15 +63,15 @@ fn split_blank(text: &str) -> Option<(&str, &str)> {
 }
 
 /// The expression for what fills a blank, as the common routers write them.
-fn filling(blank: &str) -> &str {
+fn filling(blank: &str) -> Option<&str> {
     let starts = |all: &[&str]| all.iter().any(|it| blank.starts_with(it));
     let ends = |all: &[&str]| all.iter().any(|it| blank.ends_with(it));
     if starts(&["<int:"]) || ends(&[":int}"]) {
-        return "[0-9]+";
+        return Some("[0-9]+");
     } else if starts(&["{*", "*"]) || ends(&[":path}", "...}"]) {
-        return ".*";
+        return Some(".*");
     } else if starts(&["<path:"]) || ends(&["+"]) {
-        return ".+";
+        return Some(".+");
     }
     let own = match blank.strip_prefix('{') {
         Some(inner) => inner.strip_suffix('}').and_then(|it| it.split_once(':')).map(|it| it.1),
@@ -81,5 +85,5 @@ fn filling(blank: &str) -> &str {
         after_name.is_empty()
             || after_name.len() < text.len() && after_name.starts_with(['(', ':', '?', '='])
     };
-    own.filter(|it| !is_condition(it) && build(it).is_some()).unwrap_or(ONE_PART)
+    own.filter(|it| !is_condition(it) && build(it).is_some())
 }
