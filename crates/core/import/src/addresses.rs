@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, ops::Range, sync::LazyLock};
 
 use regex_lite::Regex;
+use toml::Table;
 
 use crate::{
     Note,
     Weight::{Changed, Fix},
-    job::{Application, Host, Job, Mounted, pattern},
+    job::{Application, Host, Job, Mounted, Route, pattern},
 };
 
 /// The ports of images that manifests seldom spell out.
@@ -85,7 +86,7 @@ fn mentions<'a>(hosts: &'a [Host], text: &str) -> Vec<Mention<'a>> {
         let is_in_url = word.ends_with("://") || word.ends_with('@') && word.contains("://");
         let is_address = port.is_some() || is_in_url && !after.starts_with(':');
         let port = port.or(word.ends_with("http://").then_some(80));
-        let port = port.map(|port| host.ports.get(&port).copied().unwrap_or(port));
+        let port = port.map(|port| host.own_port(port));
         let lead = &before[before.floor_char_boundary(before.len().saturating_sub(16))..];
         (is_address || is_in_url || BEFORE_A_HOST.is_match(lead)).then_some(Mention {
             span,
@@ -112,7 +113,8 @@ fn texts(job: &Job) -> impl Iterator<Item = &str> {
     job.words.iter().chain(job.env.values()).map(String::as_str).chain(files)
 }
 
-/// A job has one address, so that leads to the port which its callers name most.
+/// A job has one address. It leads to `PORT`, or else to the port of its first route, or else to the one
+/// that its callers name most.
 fn choose_ports(Application { jobs, hosts, .. }: &mut Application) {
     let mut votes = BTreeMap::<String, BTreeMap<u16, u32>>::new();
     for job in jobs.iter() {
@@ -121,7 +123,7 @@ fn choose_ports(Application { jobs, hosts, .. }: &mut Application) {
         let bare = job.env.iter().filter_map(|(name, value)| {
             let (host, port) = bare_host(hosts, name, value)?;
             let port = job.env.get(&port)?.parse().ok();
-            Some((host, port.map(|port| host.ports.get(&port).copied().unwrap_or(port))))
+            Some((host, port.map(|port| host.own_port(port))))
         });
         for (host, port) in named.chain(bare).filter(|(host, _)| host.job != job.name) {
             port.into_iter().for_each(|it| {
@@ -135,15 +137,41 @@ fn choose_ports(Application { jobs, hosts, .. }: &mut Application) {
         let image = image.and_then(|it| it.split([':', '@']).next());
         let usual = USUAL_PORTS.iter().find(|it| Some(it.0) == image).map(|it| it.1);
         let usual = usual.filter(|it| job.ports.is_empty() || job.ports.contains(it));
-        if let Some(port) = named.map(|it| *it.0).or(usual) {
+        let own = job.env.get("PORT").and_then(|it| it.parse().ok()).filter(|it| *it != 0);
+        let routed = job.routes.first().map(|it| it.port);
+        if let Some(port) = own.or(routed).or(named.map(|it| *it.0)).or(usual) {
             job.listen_first(port);
         }
+    }
+}
+
+/// Keeps the routes that lead to the job's address. Any other would reach a port that it did not name.
+fn expose(job: &mut Job, notes: &mut Vec<Note>) {
+    let mut exposed = Vec::new();
+    for Route { host, path, port } in std::mem::take(&mut job.routes) {
+        if job.ports.first() == Some(&port) {
+            exposed.push(Table::from_iter([
+                ("host".into(), host.into()),
+                ("path".into(), path.into()),
+            ]));
+        } else {
+            let text = format!(
+                "the route {host}{path} is left out, since it names port {port} and `expose` leads only to port {}",
+                job.ports[0]
+            );
+            notes.push(job.note(Fix, "", text));
+        }
+    }
+    if !exposed.is_empty() {
+        job.set("expose", Some(exposed));
+        job.set("protocol", Some("http"));
     }
 }
 
 pub(crate) fn connect(application: &mut Application) {
     choose_ports(application);
     let Application { jobs, hosts, notes, secrets } = application;
+    jobs.iter_mut().for_each(|job| expose(job, notes));
     let served = jobs.iter().filter(|job| !job.is_batch());
     let ports =
         BTreeMap::from_iter(served.map(|job| (job.name.clone(), job.ports.first().copied())));
@@ -216,20 +244,26 @@ impl Rewriter<'_> {
         ));
     }
 
+    /// Whether the address of `host` leads to `port`, if that is known. If not, it is a point to fix.
+    fn reaches(&mut self, job: &Job, field: &str, host: &Host, port: Option<u16>) -> bool {
+        let other = port.filter(|it| Some(*it) != self.ports[&host.job]);
+        self.notes.extend(other.map(|port| {
+            let text = format!(
+                "names port {port} of {}, but `calls` leads only to its main port",
+                host.job
+            );
+            job.note(Fix, field, text)
+        }));
+        other.is_none()
+    }
+
     fn text(&mut self, job: &mut Job, field: &str, text: &str) -> String {
         let mut rewritten = text.to_owned();
         for Mention { span, host, port, is_address } in mentions(self.hosts, text).into_iter().rev()
         {
-            let called = self.ports[&host.job];
             if !is_address || host.job == job.name {
                 self.left(job, field, host);
-            } else if let Some(port) = port.filter(|it| Some(*it) != called) {
-                let text = format!(
-                    "names port {port} of {}, but `calls` leads only to its main port",
-                    host.job
-                );
-                self.notes.push(job.note(Fix, field, text));
-            } else {
+            } else if self.reaches(job, field, host, port) {
                 rewritten.replace_range(span, &format!("${{{}}}", variable(&host.job)));
                 job.calls.insert(host.job.clone());
             }
@@ -247,6 +281,10 @@ impl Rewriter<'_> {
             };
             if host.job == job.name || port == "PORT" || job.secrets.contains_key(&port) {
                 self.left(job, &name, host);
+                continue;
+            }
+            let number = job.env.get(&port).and_then(|it| it.parse().ok());
+            if !self.reaches(job, &port, host, number.map(|it| host.own_port(it))) {
                 continue;
             }
             let address = variable(&host.job);

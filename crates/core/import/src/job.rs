@@ -32,6 +32,13 @@ pub(crate) struct Host {
     pub ports: BTreeMap<u16, u16>,
 }
 
+impl Host {
+    /// The job's port behind `port` at this name.
+    pub fn own_port(&self, port: u16) -> u16 {
+        self.ports.get(&port).copied().unwrap_or(port)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Job {
     pub name: String,
@@ -47,6 +54,7 @@ pub(crate) struct Job {
     pub secrets: BTreeMap<String, String>,
     /// The ports on which it listens. The first is the one at which it is called.
     pub ports: Vec<u16>,
+    pub routes: Vec<Route>,
     pub checks: BTreeMap<&'static str, Check>,
     pub mounts: BTreeMap<String, Mounted>,
     pub after: BTreeSet<String>,
@@ -55,6 +63,13 @@ pub(crate) struct Job {
     pub warmup: f64,
     /// Whether its old replicas end before the new ones start.
     pub recreates: bool,
+}
+
+/// Traffic from outside that went to one of a job's own ports.
+pub(crate) struct Route {
+    pub host: String,
+    pub path: String,
+    pub port: u16,
 }
 
 pub(crate) struct Check {

@@ -2,12 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use toml::{Table, Value};
-
 use super::{Objects, Pod, are_neighbours, container, namespace, take_up};
 use crate::{
     Weight::{Changed, Fix, LeftOut},
-    job::{Application, Host},
+    job::{Application, Host, Route},
     tree::Node,
 };
 
@@ -112,13 +110,11 @@ fn route(
     let is_asked = |it: &Node| it.key("port").peek() == asked || it.key("name").peek() == asked;
     let job = &mut application.jobs[pod.job];
     let port = service.at("spec.ports").items().into_iter().find(is_asked);
-    port.and_then(|it| target(&it, pod)).into_iter().for_each(|it| job.listen_first(it));
+    let Some(port) = port.and_then(|it| target(&it, pod)) else {
+        return path.note(Fix, "its Service has no such port, so the route is left out");
+    };
     if !path.key("pathType").is(&["Prefix"]) && path.key("pathType").is_present() {
         path.key("pathType").note(Changed, "the path is a prefix of whole segments");
     }
-    let prefix = path.key("path").text().unwrap_or("/".into());
-    let route = Table::from_iter([("host".into(), host.into()), ("path".into(), prefix.into())]);
-    let routes = job.fields.entry("expose").or_insert(Value::Array(Vec::new()));
-    routes.as_array_mut().into_iter().for_each(|it| it.push(route.clone().into()));
-    job.set("protocol", Some("http"));
+    job.routes.push(Route { host, path: path.key("path").text().unwrap_or("/".into()), port });
 }

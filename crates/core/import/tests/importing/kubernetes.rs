@@ -222,3 +222,61 @@ fn a_short_name_leads_only_to_a_service_of_the_same_namespace() {
         assert!(imported.jobs["db-2"].contains("its job is named db-2"));
     }
 }
+
+/// A pod with a public port and an admin port, `rules` of host and Service port, and a caller's variables.
+fn routed(env: &str, rules: &[(&str, &str)], calling: &str) -> (Value, Vec<String>) {
+    let rule = |(host, port): &(&str, &str)| {
+        format!(
+            "{{host: {host}, http: {{paths: [{{backend: {{service: {{name: shop, port: {{{port}}}}}}}}}]}}}}"
+        )
+    };
+    let pod = |name, container| {
+        format!(
+            "{{apiVersion: apps/v1, kind: Deployment, metadata: {{name: {name}}}, spec: {{template: \
+             {{metadata: {{labels: {{app: {name}}}}}, spec: {{containers: [{{image: a, {container}}}]}}}}}}}}"
+        )
+    };
+    let imported = import(&[
+        pod("shop", format!("env: [{env}], ports: [{{containerPort: 3000}}, {{containerPort: 9901}}]")),
+        pod("caller", format!("env: [{calling}]")),
+        "{apiVersion: v1, kind: Service, metadata: {name: shop}, spec: {selector: {app: shop}, ports: \
+         [{name: admin, port: 9901}, {name: web, port: 80, targetPort: 3000}]}}".into(),
+        format!(
+            "{{apiVersion: networking.k8s.io/v1, kind: Ingress, metadata: {{name: shop}}, spec: {{rules: [{}]}}}}",
+            Vec::from_iter(rules.iter().map(rule)).join(", ")
+        ),
+    ].join("\n---\n"));
+    let to_fix = imported.notes.iter().filter(|it| it.weight == Fix);
+    (job(&imported, "shop"), to_fix.map(|it| it.text.clone()).collect())
+}
+
+#[test]
+fn a_route_reaches_the_port_that_it_names_or_is_left_out() {
+    let (public, admin) = (("shop.example", "number: 80"), ("admin.example", "name: admin"));
+    let only_public = json!({"host": "shop.example", "path": "/"});
+    let (shop, to_fix) = routed("", &[public], "");
+    assert_eq!(
+        (&shop["expose"], &shop["ports"]["main"], to_fix.len()),
+        (&only_public, &json!(3000), 0)
+    );
+
+    let callers =
+        "{name: A, value: 'shop:9901'}, {name: B_HOST, value: shop}, {name: B_PORT, value: '9901'}";
+    for (rules, calling, points) in [(&[public, admin][..], "", 1), (&[public], callers, 2)] {
+        let (shop, to_fix) = routed("", rules, calling);
+        assert_eq!((&shop["expose"], &shop["ports"]["main"]), (&only_public, &json!(3000)));
+        assert_eq!(
+            to_fix.iter().filter(|it| it.contains("port 9901")).count(),
+            points,
+            "{to_fix:?}"
+        );
+    }
+
+    // The address leads to `PORT` whatever else is said.
+    let own = "{name: PORT, value: '9901'}";
+    for (env, rule) in [(own, public), ("", ("shop.example", "number: 81"))] {
+        let (shop, to_fix) = routed(env, &[rule], "");
+        assert_eq!(shop["expose"], Value::Null);
+        assert!(to_fix.iter().any(|it| it.contains("left out")), "{to_fix:?}");
+    }
+}
