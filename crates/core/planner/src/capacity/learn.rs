@@ -143,7 +143,8 @@ impl<'a> Survey<'a> {
         let total: f32 = in_time.map(|(_, (_, usage))| usage.common_rate()).sum();
         let held = tail <= 1.0 && most(&|it| it.budget() == BudgetState::Within);
         let pressed = most(&|it| self.is_pressed(it));
-        let failing = mean(&|_, usage| usage.breach.outcomes.failed_share()) > NOTABLE;
+        let [failed, missed] =
+            [mean(&|_, it| it.recent.failed), mean(&|_, it| it.recent.missed)].map(|it| it / rate);
 
         let proven = known.points.iter().rfind(|point| point.held && point.origin.tells_tail());
         // In a collapse it works on requests whose clients have gone, and few are counted.
@@ -171,11 +172,16 @@ impl<'a> Survey<'a> {
             && seconds >= PROOF_SECONDS
             && most(&|it| it.is_breaching())
             && !self.fails_at_any_size(job, replicas);
+        let allowed =
+            promise.targets.iter().map(|it| 1.0 - it.quantile.share()).fold(0.0, f64::max);
+        let is_troubled = !held || missed > allowed as f32 + NOTABLE;
+        let is_cheaper = Model::new(known, promise).cores(rate).is_some_and(|it| cores < it.low);
+        // A request that fails may cost anything. One that hangs does its work in another window, or never.
+        let tells_cost = failed <= NOTABLE && !(is_troubled && is_cheaper);
         let is_recorded = self.ledger.cluster_version() >= 3;
         let point = Point {
             rate,
-            // A request that fails may cost anything.
-            cores: if failing { 0.0 } else { cores - background },
+            cores: if tells_cost { cores - background } else { 0.0 },
             mean: duration,
             p50: mean(&|_, usage| usage.recent.p50),
             p90: mean(&|_, usage| usage.recent.p90),

@@ -39,6 +39,9 @@ pub(crate) struct Means {
     pub(crate) p90: f32,
     /// As a share of its target.
     pub(crate) tail: f32,
+    /// Those of `rate` that failed, and those that failed or were late. They fade as `cores` does.
+    pub(crate) failed: f32,
+    pub(crate) missed: f32,
     /// The cores that batch work used on its host.
     pub(crate) batch: f32,
     /// Bytes a second.
@@ -148,6 +151,8 @@ impl Usage {
         let follow = |mean: &mut f32, latest: f32| *mean += (latest - *mean) / memory;
         follow(&mut means.rate, rate);
         follow(&mut means.cores, work.cpu.cores() as f32);
+        follow(&mut means.failed, work.failed as f32);
+        follow(&mut means.missed, work.missed as f32);
         follow(&mut means.mean, work.mean_span_us as f32 / 1e6);
         follow(&mut means.p50, work.p50_us as f32 / 1e6);
         follow(&mut means.p90, work.p90_us as f32 / 1e6);

@@ -332,3 +332,34 @@ fn reserved_work_leaves_a_measured_service_room_for_its_bursts_even_with_a_host_
         world.accept("cache c; class = 'reserved'; cpu = 0.75");
     }
 }
+
+#[test]
+fn an_outage_of_a_dependency_makes_no_request_cheaper() {
+    let usual = Program { cores: 0.6, requests: 75, in_spans: 1.2, ..HEALTHY };
+    let hung = Program { requests: 0, cores: 0.0, ..usual };
+    let given_up = Program { cores: 0.01, failed: 75, ..usual };
+    let left = Program { cores: 0.01, late: 75, ..usual };
+    let drained = Program { requests: 300, cores: 0.05, late: 300, tail: 9.0, ..usual };
+    for (after, seconds) in [(given_up, 2), (given_up, 5), (left, 2), (left, 12), (drained, 3)] {
+        for later in [usual, Program { cores: 0.2, requests: 25, ..usual }] {
+            let mut world = World::new(1, 8.0);
+            world.programs.insert("web", usual);
+            world.accept("web web; promise = 'p99 under 900 ms at 75 rps'");
+            world.run(90);
+            let cost = |world: &World| {
+                let points = world.job("web").current.profile.clone().unwrap().points.clone();
+                let known = points.iter().filter(|it| it.cores > 0.0);
+                known.map(|it| it.cores / it.rate).fold(f32::INFINITY, f32::min)
+            };
+            let (size, before) = (world.tasks("web")[0].size.cpu, cost(&world));
+            for (program, seconds) in [(hung, 8), (after, seconds), (later, 60)] {
+                world.programs.insert("web", program);
+                for _ in 0..seconds {
+                    world.run(1);
+                    assert!(cost(&world) > 0.9 * before, "{} after {before}", cost(&world));
+                    assert!(world.tasks("web")[0].size.cpu.cores() >= 0.95 * size.cores());
+                }
+            }
+        }
+    }
+}
