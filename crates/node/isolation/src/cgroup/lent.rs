@@ -212,15 +212,12 @@ impl Backend for Lent {
         let ids = self.jobs.keys().filter(|&&id| job.is_none_or(|only| only == id));
         try_all(ids.filter_map(|&id| self.freezer(id)).map(|(job, undo, file)| {
             // On v1 the state shows a parent's freeze too.
-            let restore = || match read(file.with_file_name("freezer.self_freezing")) {
-                Ok(own) if own.trim() == "1" => Ok(vec![(file.clone(), "FROZEN".into())]),
-                Ok(_) => Ok(vec![(file.clone(), "THAWED".into())]),
-                Err(_) => as_they_are(&file, &["cgroup.freeze"]),
+            let (own, off) = match file.ends_with("freezer.state") {
+                true => (file.with_file_name("freezer.self_freezing"), "THAWED"),
+                false => (file.clone(), "0"),
             };
-            match frozen {
-                true => undo.change(&file, restore, || job.cgroup.knobs.set_frozen(None, true)),
-                false => undo.put_back(&file),
-            }
+            let freeze = frozen.then_some(|| job.cgroup.knobs.set_frozen(None, true));
+            undo.switch((&file, off), || Ok(read(&own)?.trim() == "1"), freeze)
         }))
     }
 

@@ -1,6 +1,7 @@
 //! The cgroup back end. Each controller is used through v2 where it is offered there, and through
 //! v1 otherwise, so pure and hybrid layouts take the same code.
 
+mod edits;
 mod lent;
 mod memory;
 mod mounts;

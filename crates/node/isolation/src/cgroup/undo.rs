@@ -4,7 +4,7 @@
 //! one that can be locked was left by a process that has died.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     fs::{self, File, TryLockError},
     io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
@@ -16,7 +16,7 @@ use std::{
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use super::{leaves_first, named::members};
+use super::{edits::Edits, leaves_first, named::members};
 use crate::{
     Error, Result, Signal,
     error::{list, make_dir, read, try_all, unless_gone, write},
@@ -117,6 +117,8 @@ pub struct Undo {
     dir: PathBuf,
     lock: File,
     record: Mutex<Record>,
+    /// What tells of other programs' writes to a switch, by its file.
+    switches: Mutex<BTreeMap<PathBuf, Edits>>,
     /// Each change holds this for reading, so that none can follow the end.
     has_ended: RwLock<bool>,
 }
@@ -142,7 +144,13 @@ impl Undo {
         make_dir(&dir)?;
         let (lock, record) = (locked(&dir)?, Record { claimed, ..Record::default() });
         record.save(&dir)?;
-        Ok(Self { dir, lock, record: record.into(), has_ended: false.into() })
+        Ok(Self {
+            dir,
+            lock,
+            record: record.into(),
+            switches: Mutex::default(),
+            has_ended: false.into(),
+        })
     }
 
     /// Undoes what the dead have left beneath `root`, and says how many had left anything.
@@ -171,10 +179,13 @@ impl Undo {
 
     /// Undoes everything. Later changes do nothing.
     pub fn end(&self) -> Result<()> {
+        let switches = self.switches.lock();
         if std::mem::replace(&mut *self.has_ended.write(), true) {
             return Ok(());
         }
-        self.record.lock().finish(&self.dir)
+        let mut record = self.record.lock();
+        record.changed.retain(|file, _| !switches.get(file).is_some_and(Edits::take));
+        record.finish(&self.dir)
     }
 
     pub(super) fn make(&self, cgroup: &Path) -> Result<()> {
@@ -209,6 +220,37 @@ impl Undo {
             record.save(&self.dir).inspect_err(|_| drop(record.changed.remove(file)))?;
         }
         change()
+    }
+
+    /// Turns a switch on with `turn_on`, or back to `off`. Its owner writes the same two values, so the
+    /// switch is left as it is if the owner has written it since, or if `is_on` by the owner's hand.
+    pub(super) fn switch(
+        &self,
+        (file, off): (&Path, &str),
+        is_on: impl FnOnce() -> Result<bool>,
+        turn_on: Option<impl FnOnce() -> Result<()>>,
+    ) -> Result<()> {
+        let mut switches = self.switches.lock();
+        if *self.has_ended.read() {
+            return Ok(());
+        }
+        let edits = match switches.entry(file.into()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert(Edits::new()?),
+        };
+        edits.follow(file)?;
+        if edits.take() && self.has_changed(file) {
+            let mut record = self.record.lock();
+            record.changed.remove(file);
+            record.save(&self.dir)?;
+        }
+        let done = match turn_on {
+            None => self.put_back(file),
+            Some(_) if !self.has_changed(file) && is_on()? => Ok(()),
+            Some(turn_on) => self.change(file, || Ok(vec![(file.into(), off.into())]), turn_on),
+        };
+        edits.take();
+        done
     }
 
     /// Undoes a change that the kernel has taken only in part. It stays on record.

@@ -266,3 +266,35 @@ async fn each_knob_only_tightens_and_is_put_back() {
     knobs.iter().try_for_each(|set| set(true)).unwrap();
     assert_eq!(machine.settings(), own);
 }
+
+#[tokio::test]
+async fn a_pause_or_a_resume_by_the_owner_stands_whenever_it_comes() {
+    let machine = Machine::start("paused").await;
+    let switch = PathBuf::from(&machine.cgroup).join("cgroup.freeze");
+    // The watch freezes (F), thaws (T) or ends (E), and the owner pauses (p) or resumes (r).
+    for (steps, is_paused) in [
+        ("pFrT", false),
+        ("pFrFTE", false),
+        ("pFrE", false),
+        ("FpTFrTE", false),
+        ("FpT", true),
+        ("FpFTE", true),
+        ("FpE", true),
+        ("pFTE", true),
+    ] {
+        let running = machine.settings();
+        let undo = Arc::new(Undo::begin(machine.state.path(), Vec::new()).unwrap());
+        let jobs = vec![(NamedCgroup::find(machine.cgroup.as_ref()).unwrap(), true)];
+        let lent = Arc::new(Lent::new(Vec::new(), jobs, Some(undo.clone())));
+        let job = Isolation::lent(lent, machine.host.cpus().clone()).batch_job(JobId(1));
+        for step in steps.chars() {
+            match step {
+                'F' | 'T' => job.set_frozen(step == 'F').unwrap(),
+                'E' => undo.end().unwrap(),
+                _ => fs::write(&switch, if step == 'p' { "1" } else { "0" }).unwrap(),
+            }
+        }
+        assert_eq!(machine.settings() != running, is_paused, "{steps}");
+        undo.end().and(machine.job.set_frozen(false)).unwrap();
+    }
+}
