@@ -80,14 +80,20 @@ fn allow_for_rate(
     (state, reason): (PromiseState, String),
     promise: &Promise,
     replicas: &[Replica],
-    rate: f64,
+    served: f64,
+    refused: f64,
 ) -> (PromiseState, String) {
-    let promised = promise.rate as f64;
+    let (promised, rate) = (promise.rate as f64, served + refused);
     let is_over = |rate| is_over_rate(rate, promised);
     if !is_over(rate) {
         return (state, reason);
     }
-    let traffic = format!("{rate:.0} requests a second arrive, and {promised} were promised");
+    let shed = if refused >= 0.5 {
+        format!(", of which proxies refuse {refused:.0}")
+    } else {
+        String::new()
+    };
+    let traffic = format!("{rate:.0} requests a second arrive{shed}, and {promised} were promised");
     let good: f64 = replicas.iter().map(|replica| f64::from(outcomes(replica).good)).sum();
     let may_fail_unseen = replicas.iter().any(|it| it.doubt().is_some_and(Doubt::hides_errors));
     match state {
@@ -138,7 +144,8 @@ impl<'a> Survey<'a> {
         let verdict = self.hear_callers(job, self.judge(job, &replicas, rate));
         let over_target = verdict.0 == PromiseState::Broken && !replicas.is_empty();
         let verdict = self.weigh_evidence(job, promise, &replicas, verdict);
-        let verdict = allow_for_rate(verdict, promise, &replicas, rate);
+        let refused = self.callers_of_job(job).map_or(0.0, |it| it.refused_rate);
+        let verdict = allow_for_rate(verdict, promise, &replicas, rate, refused);
         let (state, mut reason) = match (verdict, self.proxy_silence(job)) {
             (verdict, None) => verdict,
             ((state, reason), Some((silence, true))) if state != PromiseState::Broken => {
@@ -165,6 +172,9 @@ impl<'a> Survey<'a> {
         match self.callers_verdict(job) {
             None => (state, reason),
             Some((_, theirs)) if state == PromiseState::Broken => {
+                (state, format!("{reason}; {theirs}"))
+            }
+            Some((PromiseState::Unmeasured, theirs)) if state != PromiseState::Holding => {
                 (state, format!("{reason}; {theirs}"))
             }
             Some((state, theirs)) => (state, format!("{theirs}; at its hosts, {reason}")),

@@ -38,3 +38,6 @@ pub use routes::{RouteBook, RouteCounter, RouteId, RouteNames};
 /// The header with which a router marks a hedge: a copy of a request that still waits at another replica.
 /// Its value is the port of the router's end of the connection, so it means nothing if it is passed on.
 pub const HEDGE_HEADER: &str = "tailbound-hedge";
+/// The same for the first copy of a request that the router may hedge. Only the router knows whether it
+/// cancels that copy because another has won or because its caller has left, so it counts such a request itself.
+pub const FIRST_COPY_HEADER: &str = "tailbound-first-copy";

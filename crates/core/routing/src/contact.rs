@@ -80,6 +80,10 @@ impl Contact {
         self.counts.overtaken += 1;
     }
 
+    pub fn count_unknown(&mut self) {
+        self.counts.unknown += 1;
+    }
+
     pub fn count_refused(&mut self) {
         self.counts.refused += 1;
     }

@@ -36,6 +36,9 @@ pub struct RouterReport {
     /// The failed requests of its `windows` that a replica answered, and so that their hosts count too.
     #[serde(default)]
     pub failed_answers: Vec<(Mono, JobId, u64)>,
+    /// The requests whose callers left before some target, and that no host counts as unknown.
+    #[serde(default)]
+    pub unknown: Vec<(Mono, JobId, u64)>,
 }
 
 /// What a request counts for.
@@ -99,6 +102,9 @@ pub struct Meter {
     /// In the open window, and in those that are closed.
     refused: (u64, Vec<(Mono, JobId, u64)>),
     failed_answers: (u64, Vec<(Mono, JobId, u64)>),
+    unknown: (u64, Vec<(Mono, JobId, u64)>),
+    /// Whether the job has targets, even if these callers are not held to them.
+    is_promised: bool,
     /// The start of the second in which it last gave a whole report.
     reported: Mono,
     service: Contact,
@@ -121,6 +127,7 @@ impl Meter {
             (self.window, self.service) = (Recorder::new(&self.targets), Contact::default());
         }
         self.is_starting = callee.target.is_some() && callee.targets.is_empty();
+        self.is_promised = !callee.targets.is_empty();
         self.has_canaries = !callee.canaries.is_empty();
         self.watched.clone_from(&callee.watched);
         self.on_trial.clone_from(&callee.on_trial);
@@ -245,15 +252,29 @@ impl Meter {
     }
 
     /// The caller has left. As at a replica's host, the request has missed the targets that had passed,
-    /// has failed if all had, and counts for nothing if none had.
-    pub fn handle_abandoned(&mut self, now: Mono, wait: Wait) {
+    /// and has failed if all had. For the others it is unknown, which is counted here unless it
+    /// `is_at_host`, unmarked.
+    pub fn handle_abandoned(&mut self, now: Mono, wait: Wait, is_at_host: bool) {
         let wait = wait.unanswered();
-        let targets = wait.targets(&self.targets);
-        let passed = targets.iter().filter(|it| wait.at_service() > it.latency).count();
-        if passed > 0 {
-            let (failed, limit) = (passed == targets.len(), self.silence_limit());
+        if wait.counting != Counting::Request || !self.is_promised {
+            return;
+        }
+        self.advance(now);
+        let has_passed = |latency| wait.at_service() > latency;
+        let passed = self.targets.iter().filter(|it| has_passed(it.latency)).count();
+        let failed = passed > 0 && passed == self.targets.len();
+        let is_unknown = !failed && !is_at_host;
+        if passed > 0 || is_unknown {
+            let limit = self.silence_limit();
             self.service.handle_no_answer(now, now - wait.took, NoAnswer::Cancelled, limit);
-            self.count(now, wait, failed);
+        }
+        if passed > 0 {
+            self.window.record_by(wait.took, failed, |it| has_passed(it).then_some(true));
+            self.service.count(wait.at_service(), failed, &self.targets);
+        }
+        if is_unknown {
+            self.unknown.0 += 1;
+            self.service.count_unknown();
         }
     }
 
@@ -269,6 +290,7 @@ impl Meter {
         report.windows.append(&mut self.closed);
         report.refused.append(&mut self.refused.1);
         report.failed_answers.append(&mut self.failed_answers.1);
+        report.unknown.append(&mut self.unknown.1);
         let Some(job) = self.job else { return };
         report.jobs.push(job);
         if self.is_shaped {
@@ -302,7 +324,7 @@ impl Meter {
             let requests = self.window.take();
             self.closed.extend(self.job.map(|job| (middle, job, requests)));
         }
-        for (open, closed) in [&mut self.refused, &mut self.failed_answers] {
+        for (open, closed) in [&mut self.refused, &mut self.failed_answers, &mut self.unknown] {
             if let count @ 1.. = std::mem::take(open) {
                 closed.extend(self.job.map(|job| (middle, job, count)));
             }

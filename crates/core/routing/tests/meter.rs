@@ -59,7 +59,7 @@ fn a_request_that_hangs_is_a_miss_although_its_job_excludes_a_span_by_name() {
     let targets = vec![Target { quantile: Quantile::P99, latency: took / 8 }];
     meter.update(&Callee { job: Some(JobId(1)), targets, ..Callee::default() });
     let wait = Wait { counting: Counting::Unnamed, took, round_trip: Duration::ZERO };
-    meter.handle_abandoned(Mono(0) + took, wait);
+    meter.handle_abandoned(Mono(0) + took, wait, true);
     let mut report = RouterReport { through: Mono(0) + 2 * took, ..RouterReport::default() };
     meter.poll(&mut report);
     assert_eq!(report.windows.iter().map(|(.., requests)| requests.errors()).sum::<u64>(), 1);
@@ -76,7 +76,7 @@ fn one_hang_among_many_answers_breaks_no_promise_whose_filter_names_a_span() {
     (0..999).for_each(|_| meter.handle_request(now, wait(second / 20), false));
     meter.handle_request(now, wait(second / 20), true);
     meter.handle_request(now, wait(second / 2), false);
-    meter.handle_abandoned(now, wait(second / 2));
+    meter.handle_abandoned(now, wait(second / 2), true);
     let mut report = RouterReport { through: Mono(0) + second, ..RouterReport::default() };
     meter.poll(&mut report);
     let tally = report.windows[0].2.tally(target).unwrap();
@@ -98,10 +98,41 @@ fn only_failures_that_a_replica_answered_and_a_target_judged_are_failed_answers(
             .for_each(|failed| meter.handle_request(now, wait(counting), failed));
     }
     meter.handle_failure(now, wait(Counting::Request), true);
-    meter.handle_abandoned(now, wait(Counting::Request));
+    meter.handle_abandoned(now, wait(Counting::Request), true);
     meter.handle_cut(now, wait(Counting::Request));
     let mut report = RouterReport { through: Mono(0) + 100 * took, ..RouterReport::default() };
     meter.poll(&mut report);
     let (at, job, requests) = &report.windows[0];
     assert_eq!((requests.errors(), &report.failed_answers[..]), (6, &[(*at, *job, 1)][..]));
+}
+
+#[test]
+fn a_request_that_its_caller_leaves_is_never_good_and_is_unknown_at_the_proxy_or_at_its_host() {
+    let ms = Duration::from_millis;
+    let targets = [(Quantile(500_000), 10), (Quantile::P99, 100)]
+        .map(|(quantile, latency)| Target { quantile, latency: ms(latency) });
+    for (took, missed) in [(5, [0, 0]), (50, [1, 0]), (500, [1, 1])] {
+        for is_at_host in [false, true] {
+            let mut meter = Meter::new(Mono(0), false);
+            meter.update(&Callee {
+                job: Some(JobId(1)),
+                targets: targets.into(),
+                ..Callee::default()
+            });
+            let wait = Wait { counting: Counting::Request, took: ms(took), round_trip: ms(0) };
+            meter.handle_abandoned(Mono(0) + ms(600), wait, is_at_host);
+            meter.handle_answer(Mono(0) + ms(700), ticket());
+            let mut report =
+                RouterReport { through: Mono(0) + ms(1000), ..RouterReport::default() };
+            meter.poll(&mut report);
+            let tallies = targets.map(|it| {
+                let tally = report.windows.first().and_then(|window| window.2.tally(it));
+                tally.map_or((0, 0), |it| (it.judged, it.missed))
+            });
+            assert_eq!(tallies, missed.map(|it| (it, it)), "{took}");
+            let unknown = u64::from(missed[1] == 0 && !is_at_host);
+            assert_eq!(report.unknown.iter().map(|it| it.2).sum::<u64>(), unknown);
+            assert_eq!(report.calls.services[&JobId(1)].total().unknown, unknown);
+        }
+    }
 }

@@ -49,6 +49,9 @@ pub struct CallCounts {
     /// Requests above the promised rate that a proxy refused. They are in no other count.
     #[serde(default)]
     pub refused: u64,
+    /// Requests whose callers left before some target, and that no host counts as unknown.
+    #[serde(default)]
+    pub unknown: u64,
 }
 
 impl CallCounts {
@@ -58,6 +61,7 @@ impl CallCounts {
         self.failed = self.failed.saturating_add(other.failed);
         self.overtaken = self.overtaken.saturating_add(other.overtaken);
         self.refused = self.refused.saturating_add(other.refused);
+        self.unknown = self.unknown.saturating_add(other.unknown);
         self.late.resize(self.late.len().max(other.late.len()), 0);
         for (ours, theirs) in self.late.iter_mut().zip(&other.late) {
             *ours = ours.saturating_add(*theirs);

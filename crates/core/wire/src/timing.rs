@@ -126,8 +126,9 @@ impl Doubt {
                 "look for a hang, have it send OpenTelemetry spans, or remove `measure` from its job file"
             }
             Self::Unknown => {
-                "have its clients reconnect, or look for a thread that keeps its host from receiving \
-                 packets; or send spans and add `measure = \"spans\"` to its job file"
+                "promise a time that is under its clients' timeouts, have them reconnect, or look for \
+                 a thread that keeps its host from receiving packets; or send spans and add \
+                 `measure = \"spans\"` to its job file"
             }
             Self::LostPackets => "give the agent more CPU, or spread the traffic over more hosts",
             Self::NoPackets => {

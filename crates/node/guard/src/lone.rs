@@ -30,8 +30,6 @@ pub struct Observed {
     pub overdue: u64,
     /// How many others wait, and may have missed or have been left by their clients.
     pub unsure: u64,
-    /// How many their clients have left before the target. They are among the unknown records.
-    pub abandoned: u64,
     /// No packet has been missed since this.
     pub whole_since: Mono,
     /// What the service, and each best-effort job, has used.
@@ -208,12 +206,9 @@ impl Lone {
         let traffic = traffic.remove(&Lent::SERVICE.task).unwrap_or_else(unseen);
         let (overdue, whole_since) = (traffic.still_overdue, traffic.whole_since);
         self.meter.routes.learn(&self.patterns.routes);
-        let (unsure, abandoned) = (traffic.still_unsure, traffic.abandoned);
-        let mut records = how(&mut self.meter, clocks, Some(traffic), &[]);
-        if abandoned > 0 {
-            records.unknown.entry(clocks.fleet.as_secs()).or_default().unseen += abandoned;
-        }
-        Observed { records, overdue, unsure, abandoned, whole_since, ..Observed::default() }
+        let unsure = traffic.still_unsure;
+        let records = how(&mut self.meter, clocks, Some(traffic), &[]);
+        Observed { records, overdue, unsure, whole_since, ..Observed::default() }
     }
 
     /// What is costly to read is read once in each `round`, unless the controller needs it.

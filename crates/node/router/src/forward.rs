@@ -101,6 +101,9 @@ pub(crate) trait Errand: Send + Sync + 'static {
     /// Whether the proxy has ended it to make room.
     fn is_cut(&self) -> bool;
 
+    /// Whether a replica's host counts it as unknown if its caller leaves now.
+    fn is_at_host(&self) -> bool;
+
     fn connect(
         &self,
         to: &Chosen,
@@ -266,7 +269,9 @@ impl<E: Errand> Drop for Pending<'_, E> {
         let wait = self.settle(now, Outcome::GivenUp);
         match self.errand.is_cut() {
             true => self.service.meter.lock().handle_cut(now, wait),
-            false => self.service.meter.lock().handle_abandoned(now, wait),
+            false => {
+                self.service.meter.lock().handle_abandoned(now, wait, self.errand.is_at_host())
+            }
         }
     }
 }
@@ -300,7 +305,10 @@ pub(crate) async fn forward<E: Errand>(
     };
     let now = clock::now();
     match &mut outcome {
-        Ok((chosen, _)) => chosen.request_took = Some(pending.settle(now, Outcome::Answered).took),
+        Ok((chosen, _)) => {
+            chosen.request_took = Some(pending.settle(now, Outcome::Answered).took);
+            chosen.is_at_host = errand.is_at_host();
+        }
         Err(Failure::Abandoned) => {}
         Err(Failure::Surplus(_)) => {
             pending.settle(now, |_| Outcome::Void);

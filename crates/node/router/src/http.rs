@@ -5,7 +5,7 @@ use std::{
     os::fd::AsRawFd,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -21,7 +21,7 @@ use hyper::{body::Body, upgrade::OnUpgrade};
 use hyper_util::rt::TokioIo;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use tailbound_model::{Mono, Protocol};
-use tailbound_requests::{HEDGE_HEADER, is_grpc_failure, is_http_failure};
+use tailbound_requests::{FIRST_COPY_HEADER, HEDGE_HEADER, is_grpc_failure, is_http_failure};
 use tailbound_routing::{ClientKey, Counting, Refusal};
 use tailbound_transport::clock;
 use tokio::time::{sleep, timeout};
@@ -186,8 +186,10 @@ pub(crate) async fn handle(
     // An HTTP/2 replica may decline any request, which then goes again.
     let tape = Tape::new(body, repeatable || is_http2, head.extensions.remove(), &pass);
     head.headers.remove(HEDGE_HEADER);
+    head.headers.remove(FIRST_COPY_HEADER);
     let (Waited(waited), waiting) = (head.extensions.remove().unwrap_or_default(), 0.into());
-    let call = Arc::new(Call { head, tape, pass, repeatable, counting, waited, waiting });
+    let is_sent = false.into();
+    let call = Arc::new(Call { head, tape, pass, repeatable, counting, waited, waiting, is_sent });
     let (chosen, (lease, mut answer)) = match forward(service, &call).await {
         Ok(answered) => answered,
         Err(failure) => {
@@ -290,6 +292,7 @@ pub(crate) struct Call {
     waited: Duration,
     /// How many copies of it have been sent, and have no outcome yet.
     waiting: AtomicU32,
+    is_sent: AtomicBool,
 }
 
 impl Call {
@@ -323,6 +326,10 @@ impl Errand for Call {
         self.pass.is_cut()
     }
 
+    fn is_at_host(&self) -> bool {
+        !self.repeatable && self.is_sent.load(Relaxed)
+    }
+
     async fn connect(&self, to: &Chosen) -> io::Result<Lease> {
         if to.is_suspect {
             to.upstream.check_host().await?;
@@ -343,7 +350,10 @@ impl Errand for Call {
         let mut request = Request::from_parts(self.head.clone(), self.tape.play());
         if self.waiting.fetch_add(1, Relaxed) > 0 {
             request.headers_mut().insert(HEDGE_HEADER, lease.own_port().into());
+        } else if self.repeatable {
+            request.headers_mut().insert(FIRST_COPY_HEADER, lease.own_port().into());
         }
+        self.is_sent.store(true, Relaxed);
         let outcome = lease.send(request, &self.pass).await;
         self.waiting.fetch_sub(1, Relaxed);
         let unanswered = match outcome {
@@ -364,6 +374,7 @@ impl Errand for Call {
             Unanswered::Unwritten(why) | Unanswered::Declined { why, .. } => Miss::Unsent(why),
         };
         permits.add();
+        self.is_sent.store(false, Relaxed);
         Err(miss)
     }
 

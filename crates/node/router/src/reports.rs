@@ -54,13 +54,14 @@ impl Reporter<'_> {
     async fn report(&mut self, is_last: bool) {
         let ((at, through), before) = (now_and_second(), std::mem::take(&mut self.report));
         let report = &mut self.report;
-        let RouterReport { windows, refused, failed_answers, .. } = before;
+        let RouterReport { windows, refused, failed_answers, unknown, .. } = before;
         *report = RouterReport {
             at,
             through,
             windows,
             refused,
             failed_answers,
+            unknown,
             ..RouterReport::default()
         };
         report.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
@@ -68,11 +69,13 @@ impl Reporter<'_> {
         report.windows.drain(..report.windows.len().saturating_sub(MAX_KEPT_WINDOWS));
         report.refused.drain(..report.refused.len().saturating_sub(MAX_KEPT_WINDOWS));
         report.failed_answers.drain(..report.failed_answers.len().saturating_sub(MAX_KEPT_WINDOWS));
+        report.unknown.drain(..report.unknown.len().saturating_sub(MAX_KEPT_WINDOWS));
         let is_due = through.since(before.through) > WINDOW / 2 || !report.calls.is_empty();
         if (is_due || is_last) && matches!(timeout(WINDOW, self.send()).await, Ok(Ok(()))) {
             self.report.windows.clear();
             self.report.refused.clear();
             self.report.failed_answers.clear();
+            self.report.unknown.clear();
         }
     }
 

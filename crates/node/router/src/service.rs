@@ -169,6 +169,7 @@ impl Service {
             is_connected: false,
             answered_in: None,
             request_took: None,
+            is_at_host: false,
             is_abandoned: false,
             has_expired: false,
             is_cut: false,
@@ -210,6 +211,8 @@ pub(crate) struct Chosen {
     /// Set if the caller gets this attempt's answer. The request counts at the drop, when it is known
     /// whether the answer was whole.
     pub request_took: Option<Duration>,
+    /// See [`crate::forward::Errand::is_at_host`].
+    pub is_at_host: bool,
     /// Whether the caller left after the answer's head, while it waited for the replica.
     pub is_abandoned: bool,
     /// Whether the replica ended it, unanswered, at the caller's own deadline. That is no miss of its
@@ -282,7 +285,7 @@ impl Drop for Chosen {
         }
         match self.request_took {
             Some(took) if self.is_cut => meter.handle_cut(now, wait(took)),
-            Some(took) if is_abandoned => meter.handle_abandoned(now, wait(took)),
+            Some(took) if is_abandoned => meter.handle_abandoned(now, wait(took), self.is_at_host),
             Some(took) => meter.handle_request(now, wait(took), failed),
             None => {}
         }

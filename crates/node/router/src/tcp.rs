@@ -38,6 +38,10 @@ impl Errand for Dial {
         false
     }
 
+    fn is_at_host(&self) -> bool {
+        false
+    }
+
     async fn connect(&self, to: &Chosen) -> io::Result<TcpStream> {
         to.upstream.dial().await
     }

@@ -121,7 +121,8 @@ impl Control {
         let seconds = now.since(before).as_secs_f64();
         self.tally.add_gap(before, seen.whole_since);
         self.tally.add(now, &seen.records, seen.overdue);
-        (self.tally.unsure, self.abandoned) = (seen.unsure, self.abandoned + seen.abandoned);
+        (self.tally.unsure, self.abandoned) =
+            (seen.unsure, self.abandoned + seen.records.abandoned);
         let cpu = |job| seen.used.get(&job).map_or(0.0, |it| it.cpu);
         self.batch_cpu += self.jobs.keys().map(|&id| cpu(id) * seconds).sum::<f64>();
         if let Some(idle) = seen.idle {

@@ -35,8 +35,8 @@ pub(super) struct Calls {
     cores: (f64, Mono),
     /// When a worker last came or went, and so when requests may last have gone uncounted.
     whole_from: Mono,
-    /// Each with the requests that were refused, and the failed answers.
-    windows: VecDeque<(Mono, JobId, Summary, [u64; 2])>,
+    /// Each with the requests that were refused, the failed answers, and the unknown requests.
+    windows: VecDeque<(Mono, JobId, Summary, [u64; 3])>,
     /// The seconds that are closed, with the jobs that they listed.
     unvouched: VecDeque<(u64, Vec<JobId>)>,
 }
@@ -63,11 +63,12 @@ impl Calls {
             *sum = sum.saturating_add(count);
         }
         self.windows.extend(report.windows.into_iter().map(|(at, job, all)| {
-            (at, job, all, [0, failed_answers.remove(&(at, job)).unwrap_or(0)])
+            (at, job, all, [0, failed_answers.remove(&(at, job)).unwrap_or(0), 0])
         }));
-        let refused = report.refused.into_iter();
-        self.windows
-            .extend(refused.map(|(at, job, count)| (at, job, Summary::default(), [count, 0])));
+        let refused = report.refused.into_iter().map(|(at, job, count)| (at, job, [count, 0, 0]));
+        let unknown = report.unknown.into_iter().map(|(at, job, count)| (at, job, [0, 0, count]));
+        let others = refused.chain(unknown);
+        self.windows.extend(others.map(|(at, job, counts)| (at, job, Summary::default(), counts)));
         if let excess @ 1.. = self.windows.len().saturating_sub(MAX_WINDOWS) {
             self.windows.drain(..excess);
             self.whole_from = now;
@@ -104,11 +105,14 @@ impl Calls {
         let empty = |job: &JobId, second| JobWindow::empty(called(*job), second);
         let mut taken = Vec::new();
         let count = self.windows.len().min(WINDOWS_PER_DELTA + self.jobs.len());
-        for (middle, job, requests, [refused, failed_answers]) in self.windows.drain(..count) {
+        for (middle, job, requests, [refused, failed_answers, unknown]) in
+            self.windows.drain(..count)
+        {
             let series = &mut taken.push_mut(empty(&job, time.second(middle))).series;
             series.add_both(&requests);
             series.add_refused(refused);
             series.add_failed_answers(failed_answers);
+            series.add_unread(unknown);
             // No target judges a TCP connection, but one that failed may have had a request to carry.
             let judged = requests.tallies().iter().map(|it| it.missed).min();
             series.add_unread(judged.map_or(0, |missed| requests.errors().saturating_sub(missed)));

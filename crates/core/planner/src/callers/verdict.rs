@@ -45,6 +45,21 @@ fn percent((missed, requests): Misses) -> String {
     format!("{:.2}%", 100.0 * missed as f64 / requests.max(1) as f64)
 }
 
+/// Says so if a target would be broken were the requests that their callers left all misses.
+fn abandoned(job: &Job, total: &CallCounts) -> Option<String> {
+    let is_open = |(target, quantile): (usize, Quantile)| {
+        let (missed, requests) = misses(total, target);
+        let unknown = Spending { quantile, missed: total.unknown, requests: total.unknown };
+        Bounds::of_target(Spending { quantile, missed, requests }, unknown).at_worst.is_over()
+    };
+    (total.unknown > 1 && quantiles(job).any(is_open)).then(|| {
+        let (left, seconds) = (total.unknown, JUDGED.as_secs());
+        format!(
+            "its callers left {left} requests unanswered before the target in the last {seconds} s"
+        )
+    })
+}
+
 impl<'a> Survey<'a> {
     /// The state that its callers alone would give a promise, with the evidence, if they suffer.
     pub(crate) fn callers_verdict(&self, job: &Job) -> Option<(PromiseState, String)> {
@@ -70,7 +85,10 @@ impl<'a> Survey<'a> {
             let seen = self.callers_of_job(job).filter(|it| it.failing_for > it.reached_by);
             let callers = seen.map(|it| counted(it.failing_for, "calling host"));
             let reason = callers.map(|it| format!("{it} cannot get an answer from it"));
-            return Some((PromiseState::AtRisk, reason.or_else(|| self.open_misses(job, &all))?));
+            let risk = reason.or_else(|| self.open_misses(job, &all));
+            let risk = risk.map(|reason| (PromiseState::AtRisk, reason));
+            return risk
+                .or_else(|| Some((PromiseState::Unmeasured, abandoned(job, &all.total())?)));
         };
         let fault = if 2 * all.total().failed > misses.0 { "failed" } else { "were late" };
         let (share, seconds) = (percent(misses), JUDGED.as_secs());

@@ -361,3 +361,31 @@ fn refused_requests_are_demand_and_no_misses() {
     let seen = world.survey().callers_of_job(world.job("web")).unwrap();
     assert_eq!((seen.rate, seen.refused_rate, seen.missed_share()), (300.0, 900.0, 0.0));
 }
+
+/// The state after some seconds in which one gateway had 100 requests answered in time, and `more`.
+fn state_with(more: CallCounts) -> PromiseState {
+    let mut world = serving();
+    for _ in 0..12 {
+        world.run(1);
+        let counts = CallCounts { requests: 100, ..more.clone() };
+        let caller = Caller { id: CallerId(0), reach: Reach::Reached, counts };
+        let services = [(world.job("web").id, caller.into())].into();
+        world.fleet.observe_calls(&CallReport { services, ..CallReport::default() }, world.now);
+    }
+    world.survey().assess(world.job("web")).state.unwrap()
+}
+
+#[test]
+fn a_promise_does_not_hold_while_its_callers_leave_more_requests_than_may_miss() {
+    let left = |unknown| state_with(CallCounts { unknown, ..CallCounts::default() });
+    assert_eq!(
+        [0, 1, 25].map(left),
+        [PromiseState::Holding, PromiseState::Holding, PromiseState::Unmeasured]
+    );
+}
+
+#[test]
+fn a_surge_that_proxies_refuse_is_over_the_rate() {
+    let shed = |refused| state_with(CallCounts { refused, ..CallCounts::default() });
+    assert_eq!([1, 900].map(shed), [PromiseState::Holding, PromiseState::OverRate]);
+}

@@ -67,7 +67,7 @@ impl Meter {
     pub fn held(&self, clocks: Clocks, spans: &[Span]) -> Records {
         let spans = self.spans.iter().map(|it| &it.span).chain(spans);
         let (mut records, limits) = (self.span_rule().records(clocks, spans), self.limits);
-        let ended = || self.exchanges.iter().filter(|it| it.outcome != Outcome::Left);
+        let ended = || self.exchanges.iter().filter(|it| it.outcome.is_known());
         for exchange in ended() {
             let is_unread = exchange.sight != Sight::Plain
                 && exchange.outcome == Outcome::Answered

@@ -132,6 +132,8 @@ pub struct Records {
     pub uncounted: Vec<Piece>,
     /// By fleet second.
     pub unknown: BTreeMap<u64, Unknown>,
+    /// How many of those were left by their clients before the target.
+    pub abandoned: u64,
     /// The requests again, as soon as each was known to have met or missed a target. One that is overdue
     /// is here with its age so far. At a task with no promise, those of passing clients are left out.
     pub verdicts: Vec<Piece>,
@@ -322,8 +324,7 @@ impl Meter {
             self.count_exchanges(clocks, traffic, by, &mut records);
         } else {
             let all = self.exchanges.drain(..).chain(traffic.exchanges).chain(traffic.overdue);
-            let sure =
-                Vec::from_iter(all.filter(|it| !it.unfiltered && it.outcome != Outcome::Left));
+            let sure = Vec::from_iter(all.filter(|it| !it.unfiltered && it.outcome.is_known()));
             records.uncounted = self.tell(clocks, &sure);
         }
         self.doubts.add_records(&records, self.is_by_spans());
@@ -436,7 +437,12 @@ impl Meter {
             if waits { (self.latest_span + SKEW).max(by - EXCHANGE_PATIENCE) } else { NEVER };
         let mut due = Vec::from_iter(self.exchanges.extract_if(.., |it| it.answered <= passed));
         due.iter().for_each(|exchange| self.untraced.add_exchange(exchange, has_spans));
-        due.retain(|exchange| exchange.outcome != Outcome::Left);
+        for left in due.iter().filter(|exchange| exchange.outcome == Outcome::Left) {
+            records.unknown_at(clocks, left.answered).unseen += 1;
+            records.abandoned += 1;
+        }
+        self.doubts.add_unknown(Doubt::Unknown, records.abandoned, false);
+        due.retain(|exchange| exchange.outcome.is_known());
         for exchange in &mut due {
             self.failures.charge(exchange, limits);
             self.regulars.iter_mut().for_each(|regulars| regulars.add(exchange));

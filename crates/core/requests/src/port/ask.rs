@@ -80,6 +80,8 @@ pub(crate) struct Ask {
     pub is_excluded: bool,
     /// Whether it is a router's hedge. If it is late, so is its original, which counts as the miss.
     pub is_hedge: bool,
+    /// Whether it is the original of a request that its router may hedge.
+    pub is_first_copy: bool,
     /// Whether it may have been the client's goodbye, which needs no answer.
     pub may_be_goodbye: bool,
     /// Whether it may be worse than it seems, and so cannot be called good.

@@ -26,6 +26,8 @@ pub(crate) struct Asks {
     pub(super) queue: VecDeque<Ask>,
     /// Those that were answered after their client closed its side. If it has left, it sends a reset.
     pub(super) unclaimed: Vec<Exchange>,
+    /// Whether they are a router's copies.
+    pub(super) has_copies: bool,
     pub(super) closed: Closed,
     /// The handshake's last step: when it ended, and what all the steps took.
     prelude: Option<Exchange>,
@@ -148,8 +150,8 @@ impl Talk<'_> {
         }
     }
 
-    /// Whether the value of a [`crate::HEDGE_HEADER`] was written for this connection.
-    pub fn is_hedge(&self, mark: Option<u64>) -> bool {
+    /// Whether the value of a router's mark, such as [`crate::HEDGE_HEADER`], was written for this connection.
+    pub fn is_marked(&self, mark: Option<u64>) -> bool {
         mark == Some(self.asks.client_port.into())
     }
 
@@ -211,9 +213,9 @@ impl Talk<'_> {
             return self.count_unknown(1);
         }
         let is_good = is_answered && ending.took <= self.port.tightest;
-        self.port.traffic.abandoned += u64::from(ending.outcome == Outcome::Left && !ask.is_hedge);
-        if ask.is_hedge && !is_good && ending.outcome != Outcome::Failed {
-            ending.outcome = Outcome::Left;
+        let is_spare = ask.is_hedge && !is_good && ending.outcome != Outcome::Failed;
+        if is_spare || ask.is_first_copy && ending.outcome == Outcome::Left {
+            ending.outcome = Outcome::Withdrawn;
         } else if ask.may_be_excluded && !is_good && ending.outcome != Outcome::Left {
             (ending.took, ending.longest) = (Duration::ZERO, Duration::MAX);
             ending.outcome = Outcome::Answered;
@@ -221,6 +223,7 @@ impl Talk<'_> {
             ask.stage = Stage::Streaming;
         }
         if ask.left && !(ask.had_begun && is_good) {
+            self.asks.has_copies |= ask.is_hedge || ask.is_first_copy;
             self.asks.unclaimed.push(ending);
         } else {
             self.port.half_closers.are_others_served |= is_good;

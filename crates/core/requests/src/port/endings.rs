@@ -56,7 +56,7 @@ impl Talk<'_> {
         self.count(place, self.at);
     }
 
-    /// The client no longer waits for the request at `place`. Within the target, that is its own affair.
+    /// The client no longer waits for the request at `place`. Within the target, that is no miss yet.
     pub fn abandon(&mut self, place: usize) {
         if place >= self.asks.queue.len() {
             return;
@@ -147,12 +147,12 @@ impl Talk<'_> {
             match (had_left, is_late, self.port.half_closers.lead(self.asks.closed)) {
                 (false, ..) | (true, true, Some(1..)) => self.port.emit(exchange),
                 (true, true, lead) if lead.is_some() || is_open => self.port.traffic.unknown += 1,
-                _ if exchange.outcome == Outcome::Left => self.port.emit(exchange),
-                _ => {
-                    let is_good = !is_late && exchange.outcome == Outcome::Answered;
-                    self.port.traffic.abandoned += u64::from(!is_good);
-                    self.port.emit(Exchange { outcome: Outcome::Left, ..exchange });
+                _ if self.asks.has_copies => {
+                    self.port.emit(Exchange { outcome: Outcome::Withdrawn, ..exchange });
                 }
+                // Its whole answer was ready in time, whoever was there to read it.
+                _ if !is_late && exchange.outcome == Outcome::Answered => self.port.emit(exchange),
+                _ => self.port.emit(Exchange { outcome: Outcome::Left, ..exchange }),
             }
             self.port.half_closers.note(self.asks.closed, had_left, is_late);
         }
@@ -278,8 +278,9 @@ impl Talk<'_> {
             let may_miss = ask.left || !ask.prelude && ending.took > self.port.tightest;
             self.port.traffic.still_unsure += u64::from(may_miss && ask.record.told.is_zero());
         } else if !is_sure || ending.took <= limit {
-            self.port.traffic.unknown += u64::from(ask.is_uncounted());
-            self.port.traffic.abandoned += u64::from(ask.prelude && ask.left);
+            let is_withdrawn = ask.left && (ask.is_hedge || ask.is_first_copy);
+            let is_lost = ask.is_uncounted() || ask.prelude && ask.left;
+            self.port.traffic.unknown += u64::from(is_lost && !is_withdrawn);
             ask.stage = Stage::Counted;
         } else if ask.replied.is_some_and(|replied| now.since(replied) < patience / 2) {
             // A reply that still flows is only late.

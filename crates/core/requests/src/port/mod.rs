@@ -63,8 +63,17 @@ pub enum Outcome {
     Failed,
     /// Its client gave up after the target, or Tailbound did.
     Unanswered,
-    /// Its client left within the target, so it counts for nothing.
+    /// Its client left within the target, and no answer was seen in time. So it is unknown.
     Left,
+    /// It is a router's copy, which that router has cancelled or has no use for. The router counts its request.
+    Withdrawn,
+}
+
+impl Outcome {
+    /// Whether its request can be judged by it.
+    pub(crate) fn is_known(self) -> bool {
+        !matches!(self, Self::Left | Self::Withdrawn)
+    }
 }
 
 /// How much of an exchange could be seen.
@@ -119,8 +128,6 @@ pub struct Traffic {
     pub exchanges: Vec<Exchange>,
     /// How many more there were, of which it could not be seen whether they were good, late or failed.
     pub unknown: u64,
-    /// How many had their clients leave within the target, and were not seen to get a good answer in time.
-    pub abandoned: u64,
     /// How many that were given as good have since failed, as a stream can.
     pub belated_failures: u64,
     /// How many unreadable replies went on after they were taken to be over, and so may have been late.

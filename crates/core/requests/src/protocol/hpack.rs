@@ -32,6 +32,7 @@ pub(super) enum Name {
     Unknown(u32),
     GrpcTimeout,
     Hedge,
+    FirstCopy,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -181,7 +182,7 @@ impl Name {
             Self::Status => 3,
             Self::ContentType => 4,
             Self::GrpcStatus => 5,
-            Self::Other | Self::GrpcTimeout | Self::Hedge => 6,
+            Self::Other | Self::GrpcTimeout | Self::Hedge | Self::FirstCopy => 6,
             Self::Unknown(_) => 7,
         }
     }
@@ -196,6 +197,7 @@ fn named(name: &[u8]) -> Name {
         b"grpc-status" => Name::GrpcStatus,
         b"grpc-timeout" => Name::GrpcTimeout,
         _ if name == crate::HEDGE_HEADER.as_bytes() => Name::Hedge,
+        _ if name == crate::FIRST_COPY_HEADER.as_bytes() => Name::FirstCopy,
         _ => Name::Other,
     }
 }

@@ -11,7 +11,7 @@ use super::{
     reader::{Lost, NONSENSE, Step},
 };
 use crate::{
-    HEDGE_HEADER, Names, is_http_failure,
+    FIRST_COPY_HEADER, HEDGE_HEADER, Names, is_http_failure,
     port::{Data, End, Hold, START, Sight, Talk},
 };
 
@@ -115,11 +115,12 @@ impl Http1 {
         };
         talk.port.copying.is_needed |= used > START;
         let (next, body) = Part::after(request.headers).unwrap_or((Part::Done, 0));
-        let is_hedge = talk.is_hedge(header(request.headers, HEDGE_HEADER).and_then(number));
+        let [is_hedge, is_first_copy] = [HEDGE_HEADER, FIRST_COPY_HEADER]
+            .map(|name| talk.is_marked(header(request.headers, name).and_then(number)));
         let [method, path] = [request.method, request.path].map(|it| it.unwrap_or("").as_bytes());
         let ask = talk.open(Sight::Plain, Some(Names { method, path, ..Names::default() }));
         ask.complete = false;
-        ask.is_hedge = is_hedge;
+        (ask.is_hedge, ask.is_first_copy) = (is_hedge, is_first_copy);
         ask.id = match method {
             b"HEAD" => HEAD,
             b"CONNECT" => CONNECT,

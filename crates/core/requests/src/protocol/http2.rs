@@ -262,13 +262,14 @@ impl Http2 {
         let ([method, path], mut grpc, mut timeout) = (&mut self.names, None, None);
         method.clear();
         path.clear();
-        let (mut is_read, mut is_hedge) = (true, false);
+        let (mut is_read, mut is_hedge, mut is_first_copy) = (true, false, false);
         self.sides[CLIENT].decode(|name, value| match name {
             Name::Method => method.extend(value),
             Name::Path => path.extend(value),
             Name::ContentType => grpc = Some(value.starts_with(b"application/grpc")),
             Name::GrpcTimeout => timeout = call::timeout(value),
-            Name::Hedge => is_hedge = talk.is_hedge(number(value)),
+            Name::Hedge => is_hedge = talk.is_marked(number(value)),
+            Name::FirstCopy => is_first_copy = talk.is_marked(number(value)),
             name => is_read &= !matches!(name, Name::Unknown(_)),
         })?;
         if first.stream <= self.latest_stream {
@@ -286,7 +287,7 @@ impl Http2 {
         let ask = talk.open(Sight::Plain, names);
         (ask.id, ask.complete) = (first.stream, first.has(END_STREAM));
         (ask.call, ask.may_be_excluded) = (Call::new(grpc, timeout), may_be_excluded);
-        (ask.is_interleaved, ask.is_hedge) = (true, is_hedge);
+        (ask.is_interleaved, ask.is_hedge, ask.is_first_copy) = (true, is_hedge, is_first_copy);
         ask.call.may_have_timeout = !is_read && timeout.is_none() && grpc != Some(false);
         Ok(())
     }

@@ -51,8 +51,8 @@ impl Host {
         self.now
     }
 
-    /// Plays one request on a connection of its own. Gives nothing if it counts for nothing.
-    fn serve(&mut self, random: &mut SmallRng, tls: bool, lag: Option<u32>) -> Option<Truth> {
+    /// Plays one request on a connection of its own.
+    fn serve(&mut self, random: &mut SmallRng, tls: bool, lag: Option<u32>) -> Truth {
         let time = |random: &mut SmallRng| *TIMES.choose(random).unwrap();
         let before = if random.random_ratio(1, 8) { time(random) } else { 0 };
         let asked = self.wait(random.random_range(1..200) + before);
@@ -75,7 +75,7 @@ impl Host {
                 self.wire.flag(at, false, RST);
                 // The service would have taken any time longer. Past every target, its client was failed.
                 let would_take = took + time(random);
-                return (took > 50).then_some((before + would_take, took > 600));
+                return (before + would_take, took > 600);
             }
             _ => took += self.reply(random, tls, status == Status::BadAnswer),
         }
@@ -85,7 +85,7 @@ impl Host {
         let export = lag.map(|lag| (self.now + lag, span(START + MS * self.now, handled, status)));
         self.spans.extend(export.filter(|_| !is_shed));
         let is_failure = fate == 2 || status == Status::BadAnswer;
-        Some((before + took, is_failure || status == Status::Error && lag.is_some()))
+        (before + took, is_failure || status == Status::Error && lag.is_some())
     }
 
     /// Sends a reply in pieces, and gives the time for which the service paused between them.
@@ -122,7 +122,7 @@ fn check(seed: u64) -> Totals {
     let (totals, spans) = Default::default();
     let mut host = Host { wire, meter, totals, spans, now: 0, ticked: 0, stall: 0 };
     let requests = 0..random.random_range(1..8);
-    let truths = Vec::from_iter(requests.filter_map(|_| host.serve(random, tls, lag)));
+    let truths = Vec::from_iter(requests.map(|_| host.serve(random, tls, lag)));
     host.wait(40_000);
     let Totals { requests, unread, unseen, .. } = &host.totals;
     assert_eq!(requests.count() + unseen, truths.len() as u64, "seed {seed}");

@@ -2,7 +2,7 @@
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailbound_model::{Measure, Quantile, Target};
-use tailbound_requests::{CHECK_HOP_LIMIT, Meter, Segment};
+use tailbound_requests::{CHECK_HOP_LIMIT, Meter, Outcome, Segment};
 use tailbound_wire::Caveat;
 
 use crate::wire::{ACK, FIN, LIMIT, MS, RST, START, SYN, Wire};
@@ -69,7 +69,8 @@ fn a_request_that_its_client_left_is_told_of_once_unless_its_answer_was_in_time(
     };
     let told = |wire: &mut Wire, at| {
         let traffic = wire.take(at);
-        [traffic.abandoned, traffic.still_unsure, traffic.unknown]
+        let left = traffic.exchanges.iter().filter(|it| it.outcome == Outcome::Left).count();
+        [left as u64, traffic.still_unsure, traffic.unknown]
     };
     assert_eq!(told(&mut left(RST), 900), [1, 0, 0]);
     assert_eq!(told(left(FIN).flag(21, true, FIN), 900), [1, 0, 0]);

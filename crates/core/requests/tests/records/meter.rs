@@ -273,13 +273,16 @@ fn misses_lie_between_the_larger_of_the_two_series_and_their_sum() {
 }
 
 #[test]
-fn a_request_whose_client_left_in_time_does_not_count_by_its_span() {
+fn a_request_whose_client_left_in_time_is_unknown_and_does_not_count_by_its_span() {
     for (rate, lag) in [(20, 0), (20, 5000), (400, 5000)] {
         let good = Kind { lag: lag * MS, ..plain(rate) };
         let left = Kind { rate: rate / 10, status: Status::BadAnswer, ..good };
+        let withdrawn = run(&[good, left.seen(|it| it.outcome = Outcome::Withdrawn)]);
+        withdrawn.expect([rate, 0, 0], 0.0);
+        assert_eq!(withdrawn.unknown(), 0);
         let found = run(&[good, left.seen(|it| it.outcome = Outcome::Left)]);
-        found.expect([rate, 0, 0], 0.0);
-        assert_eq!(found.unknown(), 0);
+        assert_eq!((found.missed(), found.doubt), (0, Some(Doubt::Unknown)));
+        assert_eq!(found.unknown(), u64::from(rate) / 10 * 20);
     }
 }
 

@@ -187,7 +187,7 @@ impl Wire {
                 Outcome::Answered => "",
                 Outcome::Failed => "!",
                 Outcome::Unanswered => "?",
-                Outcome::Left => return None,
+                Outcome::Left | Outcome::Withdrawn => return None,
             };
             let time = Some(exchange.longest).filter(|it| *it != Duration::MAX);
             Some(format!("{}{mark}", time.unwrap_or(exchange.took).as_millis()))

@@ -173,8 +173,9 @@ async fn only_the_fields_of_one_connection_are_dropped() {
     .await;
     let answer = rig
         .exchange(
-            "GET / HTTP/1.1\r\nHost: a\r\nConnection: close, Upgrade, X-Hop, Content-Length\r\n\
-             Upgrade: h2c\r\nX-Hop: 1\r\nX-Kept: 1\r\nContent-Length: 2\r\n\r\nhi",
+            "POST / HTTP/1.1\r\nHost: a\r\nConnection: close, Upgrade, X-Hop, Content-Length\r\n\
+             Upgrade: h2c\r\nX-Hop: 1\r\nX-Kept: 1\r\nTailbound-First-Copy: 1\r\n\
+             Content-Length: 2\r\n\r\nhi",
         )
         .await;
     assert!(answer.ends_with("content-length,host,x-kept b\"hi\""), "{answer}");
@@ -182,7 +183,10 @@ async fn only_the_fields_of_one_connection_are_dropped() {
     let chunked = "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n\
                    2\r\nhi\r\n0\r\n\r\n";
     assert!(rig.exchange(chunked).await.ends_with("b\"hi\""));
-    assert!(rig.exchange("GET / HTTP/1.0\r\n\r\n").await.ends_with("host b\"\""));
+    // Only a request that may be hedged is marked.
+    assert!(
+        rig.exchange("GET / HTTP/1.0\r\n\r\n").await.ends_with("host,tailbound-first-copy b\"\"")
+    );
 }
 
 #[tokio::test]
