@@ -100,7 +100,7 @@ pub use scaling::Scaling;
 pub use state::{Ledger, TaskCounts};
 pub use supposed::Supposed;
 pub use task::{Afterwards, Intent, Task, Trial};
-pub use teams::{Limits, Setting, Team, TeamChange, Teams};
+pub use teams::{Limits, Origin, Setting, Team, TeamChange, Teams};
 pub use ties::{Fanout, Ties};
 pub use time::{Stamp, Steady};
 pub use trial::{Lives, Proof, Score, Scores, Watch};

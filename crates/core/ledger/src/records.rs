@@ -151,6 +151,11 @@ impl Records {
         }
     }
 
+    pub(crate) fn remove_team(&mut self, team: &str) {
+        let names = self.by_name.keys().filter(|name| name.team() == team);
+        Vec::from_iter(names.cloned()).iter().for_each(|name| self.remove(name));
+    }
+
     pub(crate) fn expire(&mut self, now: Steady) {
         while let Some((_, (at, name))) = self.by_age.get_min()
             && (now.since(*at) > RECORD_RETENTION

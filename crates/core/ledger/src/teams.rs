@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc};
 
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
-use tailbound_model::{DEFAULT_TEAM, JobId, Memory, Millicores, Resources, TeamName, grouped};
+use tailbound_model::{
+    DEFAULT_TEAM, JobId, Memory, Millicores, Resources, TeamName, UnixMillis, grouped,
+};
 
 use crate::{Event, EventKind, Job, Ledger, Meter, Refusal, Standing, VolumeRole};
 
@@ -26,6 +28,20 @@ pub struct Team {
     pub(crate) claims: OrdMap<JobId, Resources>,
     /// What its tasks hold, and have used.
     pub meter: Meter,
+    /// Where it began, if a removed team had its name.
+    #[serde(default)]
+    pub origin: Origin,
+}
+
+/// What lies before this, under a team's name, belongs to an earlier team.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The number of its first event.
+    pub event: u64,
+    /// Its jobs have this id, or a later one.
+    pub job: u64,
+    /// When it was made.
+    pub time: UnixMillis,
 }
 
 /// What a team may have. `None` is no limit.
@@ -163,6 +179,9 @@ impl Ledger {
                     "a cluster knows at most {MAX_TEAMS} teams; use the name of a removed one"
                 )));
             }
+            if self.has_had_team(name.as_str()) && self.cluster_version() >= 4 {
+                self.disown(name.as_str());
+            }
             let team = Arc::make_mut(self.teams.0.entry(name.clone()).or_default());
             team.limits = Limits { max_queued: Some(USUAL_MAX_QUEUED), ..Limits::default() };
             team.removed = false;
@@ -179,6 +198,18 @@ impl Ledger {
         let limits = *limits;
         self.team_mut(name.as_str()).claims = self.count_claims(name.as_str());
         Ok(limits)
+    }
+
+    /// Keeps what a removed team has left from the new team of its name.
+    fn disown(&mut self, name: &str) {
+        let ended = self.jobs.values().filter(|job| job.name().team() == name);
+        Vec::from_iter(ended.map(|job| job.id)).into_iter().for_each(|id| self.drop_ended(id));
+        self.records.remove_team(name);
+        let (event, job) = (self.kept_events().end, self.next_job_id().0);
+        let origin = Origin { event, job, time: self.stamp.wall };
+        let team = self.team_mut(name);
+        team.origin = origin;
+        team.meter.forget_recent_use();
     }
 
     fn check_unused(&self, team: &str) -> Result<(), Refusal> {

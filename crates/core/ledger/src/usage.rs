@@ -75,6 +75,10 @@ impl Usage {
 }
 
 impl Meter {
+    pub(crate) fn forget_recent_use(&mut self) {
+        self.recent = [0.0; 2];
+    }
+
     fn seconds_until(&self, now: u64) -> f64 {
         now.saturating_sub(self.counted_at) as f64 / 1e3
     }

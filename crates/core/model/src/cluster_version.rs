@@ -93,6 +93,7 @@ pub const ADDED: &[Added] = &[
     (4, "Seal", "forgets"),
     (4, "Manifest", "earlier_books"),
     (4, "Manifest", "has_torn_books"),
+    (4, "Team", "origin"),
 ];
 
 /// The version of this program.

@@ -230,3 +230,36 @@ async fn a_team_is_told_the_name_of_a_job_that_it_calls_and_of_no_other() {
     assert!(why.contains("it waits for ads/search") && !why.contains("ads/index"), "{why}");
     assert!(why.contains("it waits for (another team's job)"), "{why}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_team_is_shown_nothing_of_a_removed_one_of_its_name() {
+    let cluster = hollow_cluster(1, 1).await;
+    let admin = Api::of(&cluster, "server-1");
+    let keyed = |api: &Api| api.header("Idempotency-Key", "deploy-1");
+    let old = admin.token(&issue(&admin, MARK, "deployer", "pay").await);
+    keyed(&old).expect(200, "PUT /v1/jobs/zebra", SERVICE).await;
+    let is_measured = |report: Value| report["promises"][0]["requests"].as_u64() > Some(0);
+    eventually("its requests", async || is_measured(old.get("/v1/report").await).then_some(()))
+        .await;
+    old.expect(200, "DELETE /v1/jobs/zebra", "").await;
+    admin.expect(200, "DELETE /v1/tokens/zebra?team=pay", "").await;
+    admin.until(200, "DELETE /v1/teams/pay", "").await;
+
+    let new = admin.token(&issue(&admin, "ci", "deployer", "pay").await);
+    for path in ["jobs", "jobs?all=true", "events", "report", "incidents", "tokens"] {
+        let answer = new.call(&format!("GET /v1/{path}"), "").await.body;
+        assert!(!answer.to_string().contains(MARK), "{path}: {answer}");
+    }
+    for path in ["jobs/zebra", "jobs/zebra/history", "jobs/zebra/latency", "report?job=zebra"] {
+        new.expect(404, &format!("GET /v1/{path}"), "").await;
+    }
+    assert_eq!(new.get("/v1/usage").await["teams"][0]["committed_core_hours"], 0.0);
+    // An operator still has the record, and the new team has its own.
+    assert!(admin.get("/v1/events").await.to_string().contains(MARK));
+    assert!(admin.get("/v1/usage?team=pay").await["teams"][0]["committed_core_hours"] != 0.0);
+    keyed(&new).expect(200, "PUT /v1/jobs/zebra", SERVICE).await;
+    assert_eq!(new.get("/v1/jobs/zebra").await["version"], 1);
+    assert!(new.get("/v1/events").await.to_string().contains(MARK));
+    eventually("its requests", async || is_measured(new.get("/v1/report").await).then_some(()))
+        .await;
+}

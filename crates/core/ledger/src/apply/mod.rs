@@ -83,13 +83,18 @@ impl Ledger {
             && now.since(at) > FINISHED_RETENTION
         {
             self.ended.pop_front();
-            if self.job(id).is_some_and(|job| job.ended == Some(at))
-                && let Some(job) = self.jobs.remove(&id)
-            {
-                self.job_ids.remove(job.name());
-                self.release_user(job.name());
-                self.spec_bytes -= job.spec_bytes();
+            if self.job(id).is_some_and(|job| job.ended == Some(at)) {
+                self.drop_ended(id);
             }
+        }
+    }
+
+    /// Leaves only the record of a job that has ended.
+    pub(crate) fn drop_ended(&mut self, id: tailbound_model::JobId) {
+        if let Some(job) = self.jobs.remove(&id) {
+            self.job_ids.remove(job.name());
+            self.release_user(job.name());
+            self.spec_bytes -= job.spec_bytes();
         }
     }
 

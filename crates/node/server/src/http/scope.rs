@@ -1,7 +1,7 @@
 //! Which teams a request is about, and whether its token may act for them.
 
 use axum::http::{Uri, request::Parts};
-use tailbound_ledger::Ledger;
+use tailbound_ledger::{Ledger, Origin};
 use tailbound_model::{JobKey, JobRef, TeamName};
 
 use super::{ApiError, ApiResult};
@@ -16,6 +16,8 @@ pub struct Scope {
     own: Option<TeamName>,
     /// The team that the request names. It is `own`, if both are present.
     named: Option<TeamName>,
+    /// That of `own`.
+    origin: Origin,
 }
 
 impl Scope {
@@ -23,7 +25,9 @@ impl Scope {
     pub fn of(ledger: &Ledger, own: Option<TeamName>, uri: &Uri) -> ApiResult<Self> {
         let query = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
         let mut teams = query.filter(|(name, value)| name == TEAM && !value.is_empty());
-        teams.try_fold(Self { own, named: None }, |scope, (_, team)| {
+        let team = own.as_ref().and_then(|it| ledger.team(it.as_str()).ok());
+        let origin = team.map(|it| it.origin).unwrap_or_default();
+        teams.try_fold(Self { own, named: None, origin }, |scope, (_, team)| {
             let scope = scope.naming(team.parse().map_err(|it| ApiError::invalid(TEAM, it))?)?;
             // Hosts report the volumes of a team that a restore has lost.
             let has_volumes = || ledger.volumes_from(None).any(|it| it.id.job.team() == team);
@@ -48,7 +52,7 @@ impl Scope {
             Some(other) if *other != team => {
                 Err(ApiError::invalid(TEAM, format!("the request names both {other} and {team}")))
             }
-            _ => Ok(Self { own: self.own.clone(), named: Some(team) }),
+            _ => Ok(Self { named: Some(team), ..self.clone() }),
         }
     }
 
@@ -66,6 +70,11 @@ impl Scope {
     /// The team to which the token is confined.
     pub fn own(&self) -> Option<&TeamName> {
         self.own.as_ref()
+    }
+
+    /// The token is shown nothing of its team's name from before this.
+    pub fn origin(&self) -> Origin {
+        self.origin
     }
 
     /// The one team that the request is about, if it is not about all.

@@ -60,7 +60,7 @@ fn is_wanted(
     of_job: Option<JobEvents>,
     event: &EventRef,
 ) -> bool {
-    event.owner().is_none_or(|team| scope.shows(team))
+    event.owner().is_none_or(|team| scope.shows(team) && event.sequence >= scope.origin().event)
         && query.since.is_none_or(|since| event.time.seconds() >= since)
         && of_job.is_none_or(|events| events.include(event))
         && query.host.as_ref().is_none_or(|host| event.host == Some(host.as_str()))

@@ -50,7 +50,8 @@ pub async fn read(
 
     let turn = REPORTS.turn(&scope).await?;
     let to = to.unwrap_or(u64::MAX).min(replica.hub.now().0 / 1000 + 1);
-    let from = from.unwrap_or(to.saturating_sub(DEFAULT_SECONDS)).min(to);
+    let from = from.unwrap_or(to.saturating_sub(DEFAULT_SECONDS));
+    let from = from.max(scope.origin().time.0 / 1000).min(to);
     let (terms, only) = ((to, deadline, query.provisional), query.job.clone());
     let asked = AccountQuery { seconds: from..to, only: only.clone(), ..AccountQuery::default() };
     let earlier = ask_earlier_release(&replica, Opening::Account(asked)).await;
@@ -63,7 +64,9 @@ pub async fn read(
         )
     });
     let (read, turn) = read.await.map_err(ApiError::internal)?;
-    let (account, provisional) = read?;
+    let (mut account, provisional) = read?;
+    // A period is widened to whole minutes or hours, which an earlier team of the name may share.
+    account.services.retain(|(job, ..)| callee_of(*job).unwrap_or(*job).0 >= scope.origin().job);
     json_aside(move || {
         let _turn = turn;
         let mut promises = promises(&account, &ledger);
@@ -101,6 +104,7 @@ pub async fn incidents(
         };
         let spells = manifest.spells(hour_ago, wanted, files)?;
         let all = spells.iter().flat_map(|(named, spells)| incidents_in(&named.name, spells));
+        let all = all.filter(|it| it.start >= scope.origin().time.0.div_ceil(1000));
         let (mut incidents, from) = latest(all.collect(), hour_ago);
         causes::explain(&ledger, &mut incidents);
         Ok((incidents, from))
@@ -121,6 +125,8 @@ pub fn latest_incident(replica: &Replica, ledger: &Ledger, job: &JobKey) -> Opti
     let own = replica.history.read_what_is_here(Duration::ZERO, read).ok()?;
     let mut last =
         own.iter().flat_map(|(_, spells)| incidents_in(job, spells)).max_by_key(|it| it.end);
+    let origin = ledger.team(job.team()).ok()?.origin;
+    last.take_if(|it| it.start < origin.time.0.div_ceil(1000));
     causes::explain(ledger, &mut last);
     last
 }

@@ -63,7 +63,7 @@ fn summary(Pools { services, batch }: Pools, hosts: u32, saved: u32, missed: usi
 fn teams(ledger: &Ledger, CellUse { start, end, .. }: CellUse) -> Vec<TeamShare> {
     let seconds = (end.seconds() - start.seconds()).max(1.0);
     let shares = ledger.teams().map(|(name, team)| {
-        let used = ledger.use_in(team, start..end);
+        let used = ledger.use_in(team, start.max(team.origin.time).min(end)..end);
         let memory = (used.committed_memory * GIB / seconds) as u64;
         TeamShare {
             team: name.clone(),

@@ -47,7 +47,7 @@ pub async fn usage(
         let from = from.unwrap_or(UnixMillis(to.0.saturating_sub(DEFAULT_SECONDS * 1000)));
         let from = teams()
             .filter_map(|(_, team)| ledger.use_known_from(team))
-            .fold(from, Ord::max)
+            .fold(from.max(scope.origin().time), Ord::max)
             .min(to);
         let teams = teams().filter_map(|(name, team)| {
             let used = ledger.use_in(team, from..to);

@@ -49,10 +49,11 @@ impl FromRequestParts<Arc<Replica>> for Write {
         let cleared: Cleared = parts.extensions.remove().expect("the preflight clears every write");
         let [own, meant] = [cleared.scope.own(), cleared.scope.team()]
             .map(|team| team.filter(|team| team.as_str() != DEFAULT_TEAM));
+        let origin = cleared.scope.origin().event;
         let query = meant.map(|team| format!("?team={team}")).unwrap_or_default();
         Ok(Self {
             nonce,
-            key: parts.headers.get(IDEMPOTENCY_KEY).map(|it| key(own, it)).transpose()?,
+            key: parts.headers.get(IDEMPOTENCY_KEY).map(|it| key(own, origin, it)).transpose()?,
             if_version: parts.headers.get(header::IF_MATCH).map(version).transpose()?,
             line: format!("{} {}{query}", parts.method, parts.uri.path()),
             cleared,
@@ -106,12 +107,14 @@ fn prefix<const N: usize>(hash: [u8; 32]) -> [u8; N] {
 }
 
 /// Each team has keys of its own. No header holds a newline, so none can spell another team's.
-fn key(team: Option<&TeamName>, value: &HeaderValue) -> ApiResult<u128> {
+/// A team that took the name of a removed one has an `origin`, and keys of its own.
+fn key(team: Option<&TeamName>, origin: u64, value: &HeaderValue) -> ApiResult<u128> {
     if !(1..=MAX_KEY_BYTES).contains(&value.len()) {
         let fix = format!("give 1 to {MAX_KEY_BYTES} bytes, such as a random UUID");
         return Err(ApiError::invalid("Idempotency-Key", fix));
     }
-    let team = team.map(|team| format!("{team}\n")).unwrap_or_default();
+    let origin = if origin > 0 { format!(" {origin}") } else { String::new() };
+    let team = team.map(|team| format!("{team}{origin}\n")).unwrap_or_default();
     Ok(u128::from_be_bytes(prefix(credentials::hash([team.as_bytes(), value.as_bytes()].concat()))))
 }
 
