@@ -37,9 +37,13 @@ fn tailbound(home: &Path) -> Command {
 }
 
 async fn dev(home: &Path) -> (Foreground, Manifest) {
-    let dir = home.join("cluster");
-    let child = tailbound(home).args(["dev", "--hosts", "1", "--dir"]).arg(&dir).spawn().unwrap();
-    let dev = Foreground(child);
+    dev_with(home, &[]).await
+}
+
+async fn dev_with(home: &Path, flags: &[&str]) -> (Foreground, Manifest) {
+    let (dir, mut command) = (home.join("cluster"), tailbound(home));
+    command.args(["dev", "--hosts", "1", "--dir"]).arg(&dir).args(flags);
+    let dev = Foreground(command.spawn().unwrap());
     (dev, common::eventually("cluster.json", async || Manifest::read(&dir).ok()).await)
 }
 
@@ -103,13 +107,15 @@ async fn a_dev_cluster_is_found_removed_and_started_again() {
 async fn dev_starts_again_with_the_nodes_that_were_forgotten() {
     let home = tempfile::tempdir().unwrap();
     let (mut first, _) = dev(home.path()).await;
-    for line in [
-        "host forget host-1",
-        "revoke relay relay-1",
-        "revoke relay relay-2",
-        "cluster remove server-3",
+    // With the last relay goes the last place that a restore would look.
+    for (line, code) in [
+        ("host forget host-1", 0),
+        ("cluster remove server-3", 0),
+        ("revoke relay relay-1", 0),
+        ("revoke relay relay-2", 4),
     ] {
-        assert!(tailbound(home.path()).args(line.split(' ')).status().unwrap().success(), "{line}");
+        let status = tailbound(home.path()).args(line.split(' ')).status().unwrap();
+        assert_eq!(status.code(), Some(code), "{line}");
     }
     first.interrupt();
     let (mut second, manifest) = dev(home.path()).await;
@@ -117,6 +123,20 @@ async fn dev_starts_again_with_the_nodes_that_were_forgotten() {
     assert_eq!(client.cluster().await.unwrap().members.iter().filter(|it| it.voter).count(), 3);
     let hosts = client.hosts().await.unwrap().hosts;
     assert_eq!(hosts.iter().map(|host| host.name.as_str()).collect::<Vec<_>>(), ["host-1"]);
+    second.interrupt();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dev_revokes_the_top_relay_that_it_leaves_out() {
+    let home = tempfile::tempdir().unwrap();
+    dev_with(home.path(), &["--top-relays", "1"]).await.0.interrupt();
+    let (mut second, _) = dev(home.path()).await;
+    let events = tailbound(home.path()).arg("events").output().unwrap().stdout;
+    let events = String::from_utf8(events).unwrap();
+    assert!(
+        events.lines().any(|it| it.contains("top-relay-1") && it.contains("revoked")),
+        "{events}"
+    );
     second.interrupt();
 }
 

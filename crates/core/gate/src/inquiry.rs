@@ -2,9 +2,12 @@
 //!
 //! Servers cannot vouch for each other if all of them have restarted, since all may be on old disks.
 //! So each relay and host keeps the latest [`Mark`] that it was given, and shows it to every server.
+//! So does the memory of each server's machine, until that reboots.
 //! A server has [`Standing::Trusted`] once it has heard enough of them, or meets a peer that has.
 
 use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 
 use crate::{Mark, Timeline};
 
@@ -18,6 +21,18 @@ pub enum Standing {
     Trusted,
     /// It serves nothing, since this witness has seen an entry that it lacks.
     Refuted(String, Mark),
+}
+
+/// What a server's machine remembers of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recall {
+    /// Nothing of this epoch, as after a reboot.
+    #[default]
+    Nothing,
+    /// An entry that the server has.
+    Held,
+    /// An entry that it lacks.
+    Lacked,
 }
 
 /// The marks that a server's state lacked at some moment, which may only mean that it lagged.
@@ -36,6 +51,8 @@ pub struct Inquiry {
     /// Those of whom a confirmed state has lacked a mark, and whose doubt has not ended since.
     refuting: BTreeSet<String>,
     has_heard_enough: bool,
+    /// Whether the memories of the voters' machines bear this history out.
+    is_remembered: bool,
 }
 
 impl Inquiry {
@@ -69,6 +86,24 @@ impl Inquiry {
         (self.has_heard_enough, self.heard) = (true, BTreeSet::new());
     }
 
+    /// Compares this server's state with the last entry that its machine remembers of its earlier starts.
+    pub fn recall(&self, remembered: Option<Mark>) -> Recall {
+        match remembered {
+            Some(mark) if self.timeline.lacks(self.epoch, mark) => Recall::Lacked,
+            Some(mark) if mark.epoch == self.epoch => Recall::Held,
+            _ => Recall::Nothing,
+        }
+    }
+
+    /// Takes the word of some of the `voters`. Every committed entry was on one of any majority.
+    ///
+    /// Call it only once running relays have had the time to speak. They also know of a copy that has
+    /// served from other machines.
+    pub fn handle_recalls(&mut self, recalls: &[Recall], voters: usize) {
+        let held = recalls.iter().filter(|it| **it == Recall::Held).count();
+        self.is_remembered = held > voters / 2 && !recalls.contains(&Recall::Lacked);
+    }
+
     /// Whether `witness` may be given orders and marks. It would take them in place of what it has seen.
     pub fn may_tell(&self, witness: &str) -> bool {
         !self.doubts.contains_key(witness)
@@ -85,7 +120,7 @@ impl Inquiry {
     ///
     /// Every relay must be heard, since any may be the only one that saw the last entries. But a dead
     /// relay must not stop the cluster, and its hosts have moved to others. So most of all the
-    /// witnesses are enough too.
+    /// witnesses are enough too, and so are the memories of most of the servers' machines.
     pub fn handle_confirmed(
         &mut self,
         doubts: Doubts,
@@ -106,7 +141,10 @@ impl Inquiry {
         };
         let has_no_witness = self.timeline.writer().is_none();
         if self.doubts.is_empty()
-            && (has_no_witness || relays.iter().all(has_spoken) || margin() > 0)
+            && (has_no_witness
+                || self.is_remembered
+                || relays.iter().all(has_spoken)
+                || margin() > 0)
         {
             self.handle_trusted_peer();
         }

@@ -19,7 +19,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-pub use inquiry::{Doubts, Inquiry, Standing};
+pub use inquiry::{Doubts, Inquiry, Recall, Standing};
 use serde::{Deserialize, Serialize};
 pub use timeline::{Mark, Timeline};
 

@@ -1,7 +1,11 @@
 //! Servers that restart, on their latest disks or on old ones, among relays and hosts that come and go.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tailbound_gate::{Inquiry, Mark, Standing, Timeline};
+use tailbound_gate::{
+    Inquiry, Mark,
+    Recall::{Held, Lacked, Nothing},
+    Standing, Timeline,
+};
 
 const RELAYS: usize = 3;
 const WITNESSES: usize = 8;
@@ -129,4 +133,38 @@ fn a_host_that_was_away_for_thousands_of_leaders_refutes_nothing() {
     let marks = Vec::from_iter((0..3000).map(|writer| disk.write(writer, 0)));
     assert!(marks.iter().all(|mark| !disk.timeline.lacks(0, *mark)));
     assert!(disk.timeline.lacks(0, Mark { writer: 7, ..marks[2500] }));
+}
+
+#[test]
+fn with_every_relay_and_host_silent_most_of_the_machines_must_remember_the_disk() {
+    let mut disk = Disk::default();
+    let early = disk.write(1, 1);
+    let mut fork = disk.clone();
+    let (old, last) = (disk.clone(), disk.write(1, 2));
+    (2..9).for_each(|entry| _ = fork.write(2, entry));
+    let restored = Disk { epoch: 1, ..disk.clone() };
+    let recall = |disk: &Disk, mark| disk.start().recall(mark);
+    assert_eq!([Some(last), Some(early), None].map(|it| recall(&disk, it)), [Held, Held, Nothing]);
+    assert_eq!([old, fork, restored].map(|it| recall(&it, Some(last))), [Lacked, Lacked, Nothing]);
+
+    let cases: [(&[_], _, _); 7] = [
+        (&[Held], 1, true),
+        (&[Nothing], 1, false),
+        (&[Held, Nothing], 2, false),
+        (&[Held, Held, Nothing], 3, true),
+        (&[Held, Nothing, Nothing], 3, false),
+        (&[Held, Held, Lacked], 3, false),
+        (&[Held, Held], 5, false),
+    ];
+    for (recalls, voters, serves) in cases {
+        let mut inquiry = disk.start();
+        inquiry.handle_recalls(recalls, voters);
+        assert_eq!(confirm(&mut inquiry) == Standing::Trusted, serves, "{recalls:?} of {voters}");
+    }
+
+    // The cluster went on from other machines.
+    let mut inquiry = disk.start();
+    inquiry.handle_recalls(&[Held; 3], 3);
+    inquiry.handle_witness(name(0), Some(disk.write(3, 3)));
+    assert!(matches!(confirm(&mut inquiry), Standing::Refuted(..)));
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use openraft::{
     errors::RaftError,
     impls::{ProgressResponder, leader_id_adv::LeaderId},
@@ -228,22 +228,29 @@ impl<S: StateMachine> Consensus<S> {
         versions.into_iter().chain([Some(tailbound_model::cluster_version::LATEST)]).min()?
     }
 
-    /// Tells the other members whether this one's history is known to be the cluster's.
-    pub fn set_trusted(&self, is_trusted: bool) {
-        self.0.replica.is_trusted.store(is_trusted, std::sync::atomic::Ordering::Relaxed);
+    /// Sets what this replica tells the other members of its history.
+    pub fn give_word(&self, word: Word) {
+        *self.0.replica.word.lock() = word;
     }
 
-    /// Whether this replica is past its gate, and another member says so. A leader of release 0.5 serves unasked.
-    pub async fn has_trusted_peer(&self) -> bool {
+    /// Each other member's word as it comes, and whether that member votes. There is none until this
+    /// replica is past its gate.
+    pub fn words(&self) -> impl Stream<Item = (Word, bool)> {
         let replica = &self.0.replica;
         let ask = |seat: Seat| async move {
-            let answer = peers::call(replica, &seat.member.peer_address, &Request::RollCall).await;
-            matches!(answer, Ok(Response::Present(it))
-                if it.cluster == replica.cluster() && (it.is_trusted || it.version < 3 && it.leads))
+            match peers::call(replica, &seat.member.peer_address, &Request::RollCall).await {
+                Ok(Response::Present(it))
+                    if it.cluster == replica.cluster() && it.member.name == seat.member.name =>
+                {
+                    let word = Word { is_trusted: it.is_trusted, recall: it.recall };
+                    Some((word, seat.voter))
+                }
+                _ => None,
+            }
         };
         let others = self.members().into_iter().filter(|it| it.member.name != replica.me.name);
-        let answers = FuturesUnordered::from_iter(others.map(ask));
-        replica.running().is_ok() && answers.any(std::future::ready).await
+        let others = others.filter(|_| replica.running().is_ok());
+        FuturesUnordered::from_iter(others.map(ask)).filter_map(std::future::ready)
     }
 
     /// Removes a server from the cluster. It works on any replica.
@@ -306,4 +313,13 @@ impl<S: StateMachine> Consensus<S> {
         self.hand_over().await;
         self.0.running.stop().await;
     }
+}
+
+/// What a member knows of its own history.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Word {
+    /// It is the cluster's.
+    pub is_trusted: bool,
+    /// How it compares with what the member's machine remembers.
+    pub recall: tailbound_gate::Recall,
 }

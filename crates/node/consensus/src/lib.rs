@@ -30,7 +30,7 @@ mod status;
 mod upkeep;
 
 pub use disk::forks_kept_in;
-pub use handle::{Config, Consensus};
+pub use handle::{Config, Consensus, Word};
 pub use history::{OldServers, Restore, Source, inspect, read_backup, restore};
 pub use machine::{Applied, StateMachine};
 pub use member::{Leader, Member, Seat, Seeds};

@@ -5,7 +5,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
 };
 
@@ -36,8 +36,7 @@ pub(crate) struct Replica {
     pub leader: watch::Sender<Option<Leader>>,
     /// The record as it should be. The session writes it to the disk.
     pub record: watch::Sender<Record>,
-    /// See [`crate::Consensus::set_trusted`].
-    pub is_trusted: AtomicBool,
+    pub word: Mutex<crate::Word>,
     state: Mutex<State>,
     elections: AtomicU64,
 }
@@ -72,7 +71,7 @@ impl Replica {
             seeds: config.seeds.clone(),
             leader: watch::Sender::default(),
             record: watch::Sender::default(),
-            is_trusted: AtomicBool::new(false),
+            word: Mutex::default(),
             state: Mutex::new(state),
             elections: AtomicU64::new(0),
         }

@@ -26,6 +26,7 @@ use crate::{
 
 /// Lets people and secret scanners tell an API token from a join token.
 const TOKEN_PREFIX: &str = "tb_";
+const UNKNOWN_TOKEN: &str = "this token is not one of the cluster's, or was revoked";
 
 /// The text of a token made from 32 unguessable bytes.
 pub fn token_text(secret: [u8; 32]) -> String {
@@ -50,7 +51,7 @@ pub fn authorize(ledger: &Ledger, token: &str, needed: Role, now: UnixMillis) ->
         Some(Token { name, role, created: now, expires, team: None })
     };
     let Some(held) = tokens.get(&hash(token)).cloned().or_else(rescue) else {
-        return Err(unauthenticated("this token is not one of the cluster's, or was revoked"));
+        return Err(unauthenticated(UNKNOWN_TOKEN));
     };
     if held.expires.is_some_and(|expires| expires < now) {
         return Err(unauthenticated(format!("the token {} has expired; get a new one", held.name)));
@@ -87,6 +88,12 @@ impl Replica {
         // A rescue token is not listed, and expires too.
         if has_quorum && held.is_none_or(|it| it.expires.is_some()) {
             self.hub.consult_clocks().await;
+        }
+        // Relays bring the revocations that a cut-off server or an old disk lacks.
+        if (!has_quorum || self.is_unproved() || self.is_refuted())
+            && self.identity.registers().iter().any(|it| it.tokens.contains(&hash(token)))
+        {
+            return Err(unauthenticated(UNKNOWN_TOKEN));
         }
         authorize(ledger, token, needed, self.time())
     }

@@ -26,6 +26,7 @@ mod host_usage;
 mod http;
 mod lanes;
 mod measurements;
+mod memory;
 mod metrics;
 mod options;
 mod publisher;

@@ -81,6 +81,9 @@ pub struct Replica {
     /// Tells this process's entries from those of another start of the same disk.
     pub writer: u64,
     pub standing: tokio::sync::watch::Sender<Standing>,
+    pub started: tokio::time::Instant,
+    /// Opened once the cluster's secret is known.
+    pub memory: std::sync::OnceLock<Option<parking_lot::Mutex<crate::memory::Memory>>>,
 }
 
 impl Replica {

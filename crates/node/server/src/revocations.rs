@@ -47,10 +47,16 @@ pub async fn until_stored(replica: &Replica, index: u64) -> Json<Committed> {
     let (ledger, began) = (replica.applied(), Instant::now());
     let version = Version { index, ..ledger.version() };
     let least = usize::from(ledger.access().enrolled_as("relay/").next().is_some());
+    // A revoked relay may keep quiet about its own revocation.
+    let is_revoked = |name: &HostName, generation| {
+        let node = Peer { role: Role::Relay, name: name.clone() }.path();
+        ledger.access().node_revocation(&node).is_some_and(|it| generation < it.at)
+    };
     loop {
-        let relays =
-            replica.identity.summaries().iter().filter(|(_, it)| it.stored >= version).count();
-        let (attached, needs_backup) = (replica.hub.relays(), relays < least);
+        let summaries = replica.identity.summaries().into_iter();
+        let stored = summaries.filter(|(_, it)| it.stored >= version);
+        let relays = stored.filter(|(name, it)| !is_revoked(name, it.generation)).count();
+        let (attached, needs_backup) = (replica.hub.relays(), relays == 0);
         if replica.identity.stored_register() >= version && relays >= attached.max(least) {
             return Json(Committed { index, needs_backup });
         }

@@ -112,6 +112,8 @@ pub async fn run(options: Options, feed: &Handle, fleet: &Handle) -> Result<Endi
         established_term: Default::default(),
         writer: rand::random(),
         standing: Default::default(),
+        started: tokio::time::Instant::now(),
+        memory: Default::default(),
         capacity: Capacity::new(http::listen::max_connections()),
     });
     serve_to_the_end(&replica, &ports, serve(&replica, &ports, fleet, events, submissions)).await

@@ -2,16 +2,18 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tailbound_consensus::{Committed, ProposeError};
-use tailbound_gate::Standing;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tailbound_consensus::{Committed, ProposeError, Word};
+use tailbound_gate::{Recall, Standing};
 use tailbound_ledger::{self as ledger, Change, ClusterChange, Entry, Ledger, Outcome};
 use tailbound_transport::{Peer, Role};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::replica::Replica;
+use crate::{memory::Memory, replica::Replica};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
-/// Relays that are running call within this time, so a shorter wait is no cause for a warning.
+/// Relays that are running call within this time, so the servers go by nothing else until then.
 const QUIET_WAIT: Duration = Duration::from_secs(5);
 /// A stalled relay holds a lone server's answer up for no longer.
 const RECEIPT_AWAITED: Duration = Duration::from_millis(250);
@@ -24,10 +26,7 @@ fn relays(ledger: &Ledger) -> Vec<String> {
 pub async fn inquire(replica: Arc<Replica>) {
     let ask_peers = async {
         while *replica.standing.borrow() != Standing::Trusted {
-            if replica.consensus.has_trusted_peer().await {
-                replica.hub.witnesses().inquiry().handle_trusted_peer();
-                replica.update_standing();
-            }
+            hear_peers(&replica).await;
             sleep(LOOK_AGAIN).await;
         }
     };
@@ -38,13 +37,38 @@ pub async fn inquire(replica: Arc<Replica>) {
             sleep(LOOK_AGAIN).await;
         }
     };
+    let remember = async {
+        loop {
+            replica.remember();
+            sleep(LOOK_AGAIN).await;
+        }
+    };
     let warn = async {
-        sleep(QUIET_WAIT).await;
+        sleep(2 * QUIET_WAIT).await;
         if replica.is_unproved() && replica.leader_name().is_some() {
             replica.doubt(&replica.applied()).inspect(|doubt| tracing::warn!("{doubt}"));
         }
     };
-    tokio::join!(ask_peers, ask_witnesses, warn);
+    tokio::join!(ask_peers, ask_witnesses, remember, warn);
+}
+
+async fn hear_peers(replica: &Replica) {
+    let inquiry = || replica.hub.witnesses().inquiry();
+    let is_mine = |name: &str| name == replica.identity.name().as_str();
+    let votes = replica.consensus.members().iter().any(|it| it.voter && is_mine(&it.member.name));
+    let mut recalls = Vec::from_iter(votes.then(|| replica.recall()));
+    let mut words = std::pin::pin!(replica.consensus.words());
+    while let Some((word, votes)) = words.next().await {
+        if word.is_trusted {
+            inquiry().handle_trusted_peer();
+            return replica.update_standing();
+        }
+        recalls.extend(votes.then_some(word.recall));
+    }
+    if replica.started.elapsed() >= QUIET_WAIT {
+        let voters = replica.voters();
+        inquiry().handle_recalls(&recalls, voters);
+    }
 }
 
 async fn settle(replica: &Replica) {
@@ -78,9 +102,38 @@ impl Replica {
         ledger
     }
 
+    fn memory(&self, ledger: &Ledger) -> Option<&Mutex<Memory>> {
+        let secret = ledger.access().authority.as_ref()?;
+        let open = || match Memory::open(secret.expose(), self.identity.name().as_str()) {
+            Ok(memory) => Some(Mutex::new(memory)),
+            Err(error) => {
+                tracing::warn!("after a restart this server will have to wait for relays: {error}");
+                None
+            }
+        };
+        self.memory.get_or_init(open).as_ref()
+    }
+
+    fn recall(&self) -> Recall {
+        let found = self.memory(&self.applied()).and_then(|it| it.lock().found);
+        self.hub.witnesses().inquiry().recall(found)
+    }
+
+    /// A history that is in doubt must not replace what the machine remembers.
+    fn remember(&self) {
+        let ledger = self.applied();
+        if *self.standing.borrow() == Standing::Trusted
+            && let Some(mark) = ledger.timeline().end(ledger.version().epoch)
+            && let Some(memory) = self.memory(&ledger)
+        {
+            memory.lock().keep(mark);
+        }
+    }
+
     fn update_standing(&self) {
         let now = self.hub.witnesses().inquiry().standing();
-        self.consensus.set_trusted(now == Standing::Trusted);
+        let is_trusted = now == Standing::Trusted;
+        self.consensus.give_word(Word { is_trusted, recall: self.recall() });
         let changed = |old: &mut Standing| std::mem::replace(old, now.clone()) != now;
         if self.standing.send_if_modified(changed) && matches!(now, Standing::Refuted(..)) {
             self.doubt(&self.applied()).inspect(|doubt| tracing::error!("{doubt}"));
@@ -90,6 +143,11 @@ impl Replica {
     /// Whether it still waits for its witnesses.
     pub fn is_unproved(&self) -> bool {
         *self.standing.borrow() == Standing::Unproved
+    }
+
+    /// Whether it knows that its disk is old.
+    pub fn is_refuted(&self) -> bool {
+        matches!(*self.standing.borrow(), Standing::Refuted(..))
     }
 
     /// Lets a request that arrives just after a start wait for the witnesses.
@@ -148,8 +206,9 @@ impl Replica {
         Ok(committed)
     }
 
-    /// A lone server's disk is the only one with a write, so a relay hears of it before the client does.
+    /// The machine remembers a write before the client hears of it. So does a relay, if no other server has it.
     pub async fn until_witnessed(&self, index: u64) {
+        self.remember();
         if self.voters() == 1 {
             let epoch = self.consensus.applied().borrow().version.epoch;
             let _ =

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tailbound_client::api::{Endpoint, NewRevocation, NodeRole, WatchQuery};
+use tailbound_client::api::{Endpoint, WatchQuery};
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_workloads::{
     load::{Client, Plan, follow},
@@ -123,15 +123,6 @@ async fn without_relays_and_across_a_servers_restart_every_endpoint_stays() {
     for step in 0..80 {
         if step == 35 {
             cluster.restart("server-1").unwrap();
-            // It would wait for that relay.
-            let node = NewRevocation { role: NodeRole::Relay, name: "relay-1".into() };
-            eventually("the revocation", async || {
-                if let Ok(list) = cluster.client().endpoints("web", WatchQuery::default()).await {
-                    assert_eq!(list.endpoints, before);
-                }
-                cluster.client().revoke_node(&node).await.ok()
-            })
-            .await;
         }
         assert_eq!(listed(&cluster, "server-1").await, before);
         sleep(Duration::from_millis(100)).await;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, ops::Range, process::Command, time::Duratio
 
 use tailbound_client::{
     Client, Error,
-    api::{LatencyQuery, NewRevocation, NodeRole, ReportQuery},
+    api::{LatencyQuery, ReportQuery},
 };
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_transport::clock;
@@ -108,9 +108,6 @@ async fn a_server_whose_disk_is_full_shows_nothing_that_a_power_cut_takes_back()
     disk.cut_power();
     let _unless_the_cut_took_it = fs::remove_file(disk.root.join("filler"));
     cluster.restart(SERVER).unwrap();
-    // It would wait for that relay, which stays down so that no host can fill a hole.
-    let relay = NewRevocation { role: NodeRole::Relay, name: "relay-1".into() };
-    eventually("the revocation", async || cluster.client().revoke_node(&relay).await.ok()).await;
     let kept = eventually("the history", async || counts(&cluster, from).await.ok()).await;
     shown.retain(|second, count| kept.get(second) < Some(count));
     assert_eq!(shown, BTreeMap::new(), "these were shown, and have fallen");

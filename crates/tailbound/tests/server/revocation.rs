@@ -207,3 +207,29 @@ async fn a_server_is_revoked_even_if_the_leader_dies_during_its_removal() {
     until_refused(&cluster, &old, &servers[2], "--peer").await;
     assert_eq!(other.get("/v1/cluster").await["unerased"], json!([servers[1]]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_that_no_remaining_relay_has_stored_asks_for_a_backup() {
+    let cluster = common::start(Config { relays: 2, ..common::small_config(1) }).await;
+    for (node, code) in [("relay relay-1", 0), ("relay relay-2", 4), ("gateway front", 4)] {
+        let revoked = cluster.command().arg("revoke").args(node.split(' ')).output().unwrap();
+        assert_eq!(revoked.status.code(), Some(code), "{node}: {revoked:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_poll_tells_nothing_from_after_its_token_was_revoked() {
+    let cluster = hollow_cluster(1, 1).await;
+    let api = Api::of(&cluster, "server-1");
+    let former = crate::revoked_before_a_restore::new_admin(&api, "former").await;
+    let cursor = api.get("/v1/events?last=1").await["cursor"].clone();
+    let line = format!("GET /v1/events?job=web&after={cursor}&wait=30");
+    let change = async {
+        // The poll must be waiting by then, or it is refused at its start.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        api.expect(200, "DELETE /v1/tokens/former", "").await;
+        api.expect(200, "PUT /v1/jobs/web", JOB).await;
+    };
+    let (revoked, kept, ()) = tokio::join!(former.call(&line, ""), api.call(&line, ""), change);
+    assert_eq!((revoked.status, kept.status), (401, 200), "{}", revoked.body);
+}

@@ -1,6 +1,9 @@
 //! Servers that have all restarted, and what their relays and hosts have seen.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use tailbound_devcluster::{Cluster, Config};
 use tailbound_gate::Mark;
@@ -10,6 +13,7 @@ use crate::{
     http::{Api, SERVICE},
     job_names,
     old_disks::{copy, health_when},
+    revoked_before_a_restore::new_admin,
 };
 
 const SERVER: &str = "server-1";
@@ -26,6 +30,25 @@ fn keep(cluster: &mut Cluster, node: &str, name: &str) {
 fn put_back(cluster: &mut Cluster, node: &str, name: &str) {
     cluster.wipe(node).unwrap();
     copy(&cluster.dir().join(name).join(node), &cluster.node(node).data_dir);
+}
+
+/// Restarts `server` on a machine that remembers nothing.
+fn reboot(cluster: &mut Cluster, server: &str) {
+    let open = fs::read_dir(format!("/proc/{}/fd", cluster.node(server).pid)).unwrap();
+    let mut open = open.filter_map(|it| fs::read_link(it.ok()?.path()).ok());
+    let memory = open.find(|it| it.starts_with("/dev/shm")).unwrap();
+    cluster.kill(server).unwrap();
+    fs::remove_file(memory).unwrap();
+    cluster.restart(server).unwrap();
+}
+
+/// Longer than servers give their relays before they go by their machines' memories.
+async fn refuses_for_a_while(api: &Api) {
+    let until = Instant::now() + Duration::from_secs(8);
+    while Instant::now() < until {
+        assert_eq!(api.call("PUT /v1/secrets/forked", SECRET).await.status, 503);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 fn stored_mark(cluster: &Cluster) -> Option<Mark> {
@@ -55,7 +78,7 @@ async fn servers_that_are_all_on_old_disks_serve_nothing_until_one_is_recovered(
         servers.iter().for_each(|server| put_back(&mut cluster, server, "old"));
         servers.iter().for_each(|server| cluster.restart(server).unwrap());
         health_when(&api, "hold", "must hear from relay/relay-1").await;
-        assert_eq!(api.call("PUT /v1/secrets/forked", SECRET).await.status, 503);
+        refuses_for_a_while(&api).await;
         cluster.restart("relay-1").unwrap();
         health_when(&api, "hold", "disk is old").await;
         assert_eq!(api.call("PUT /v1/secrets/forked", SECRET).await.status, 503);
@@ -114,12 +137,46 @@ async fn a_relay_that_is_gone_or_makes_up_a_mark_does_not_stop_a_restarted_serve
     [SERVER, "relay-1"].iter().for_each(|node| cluster.restart(node).unwrap());
     api.until(200, "PUT /v1/secrets/with-one-relay", SECRET).await;
 
-    [SERVER, "relay-1"].iter().for_each(|node| cluster.kill(node).unwrap());
-    cluster.restart(SERVER).unwrap();
+    cluster.kill("relay-1").unwrap();
+    reboot(&mut cluster, SERVER);
     for relay in ["relay-1", "relay-2"] {
         health_when(&api, "hold", &format!("tailbound revoke relay {relay}")).await;
         let body = format!(r#"{{"role": "relay", "name": "{relay}"}}"#);
-        api.until(200, "POST /v1/revocations", &body).await;
+        assert_eq!(api.until(200, "POST /v1/revocations", &body).await["needs_backup"], true);
     }
     api.until(200, "PUT /v1/secrets/with-none", SECRET).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_that_restart_on_their_own_disks_serve_though_their_only_relay_is_dead() {
+    for count in [1, 3] {
+        let mut cluster = hollow_cluster(count, 1).await;
+        let servers = Vec::from_iter((1..=count).map(|number| format!("server-{number}")));
+        let api = witnessed(&cluster).await;
+        api.until(200, "PUT /v1/jobs/web", SERVICE).await;
+        cluster.kill("relay-1").unwrap();
+        servers.iter().for_each(|server| cluster.kill(server).unwrap());
+        servers.iter().for_each(|server| cluster.restart(server).unwrap());
+        api.until(200, "PUT /v1/secrets/later", SECRET).await;
+        assert_eq!(job_names(&api).await, ["web"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_that_was_revoked_gets_nothing_from_an_old_disk_on_any_route() {
+    let mut cluster = hollow_cluster(1, 1).await;
+    let api = witnessed(&cluster).await;
+    let former = new_admin(&api, "former").await;
+    keep(&mut cluster, SERVER, "old");
+    cluster.restart(SERVER).unwrap();
+    assert_ne!(api.until(200, "DELETE /v1/tokens/former", "").await["needs_backup"], true);
+    put_back(&mut cluster, SERVER, "old");
+    cluster.restart(SERVER).unwrap();
+    health_when(&api, "hold", "disk is old").await;
+    for role in ["server", "relay", "agent", "gateway"] {
+        let wanted = format!(r#"{{"role": "{role}", "name": "new"}}"#);
+        assert_eq!(former.call("POST /v1/join-tokens", &wanted).await.status, 503);
+    }
+    former.until(401, "GET /metrics", "").await;
+    assert_eq!(api.call("GET /metrics", "").await.status, 200);
 }

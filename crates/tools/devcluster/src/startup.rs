@@ -127,15 +127,17 @@ async fn start_relays(cluster: &mut Cluster, client: &Client, config: &Config) -
         }
         cluster.spawn(&node.name)?;
     }
-    for number in config.relays + 1.. {
-        let node = NewRevocation { role: NodeRole::Relay, name: format!("relay-{number}") };
-        let token = join_token_file(cluster.dir(), &node.name);
-        if !token.exists() {
-            break;
+    for (level, count) in [("relay", config.relays), ("top-relay", config.top_relays)] {
+        for number in count + 1.. {
+            let node = NewRevocation { role: NodeRole::Relay, name: format!("{level}-{number}") };
+            let token = join_token_file(cluster.dir(), &node.name);
+            if !token.exists() {
+                break;
+            }
+            let revoke = async || Ok(client.revoke_node(&node).await.map(drop)?);
+            wait(cluster, "a relay that is left out to be revoked", revoke).await?;
+            fs::remove_file(token)?;
         }
-        let revoke = async || Ok(client.revoke_node(&node).await.map(drop)?);
-        wait(cluster, "a relay that is left out to be revoked", revoke).await?;
-        fs::remove_file(token)?;
     }
     Ok(())
 }

@@ -81,6 +81,7 @@ pub(crate) struct Present {
     pub version: u32,
     /// Whether its relays and hosts have borne its history out.
     pub is_trusted: bool,
+    pub recall: tailbound_gate::Recall,
 }
 
 /// [`AppendResult`], which has no serde of its own.

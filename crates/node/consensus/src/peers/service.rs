@@ -121,6 +121,7 @@ async fn present(replica: &Replica) -> Response {
     let reply = async {
         let session = replica.session()?;
         let answer = session.answer().await?;
+        let word = *replica.word.lock();
         Ok(Response::Present(Box::new(Present {
             member: replica.me.clone(),
             cluster: replica.cluster(),
@@ -130,7 +131,8 @@ async fn present(replica: &Replica) -> Response {
             leads: session.raft.get().is_some_and(Raft::is_leader),
             could_lead: session.check_room().is_ok() && session.gate.lock().is_caught_up(),
             version: tailbound_model::cluster_version::LATEST,
-            is_trusted: replica.is_trusted.load(std::sync::atomic::Ordering::Relaxed),
+            is_trusted: word.is_trusted,
+            recall: word.recall,
         })))
     };
     reply.await.unwrap_or_else(Response::Held)

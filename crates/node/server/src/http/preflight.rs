@@ -186,6 +186,11 @@ impl Preflight {
                 Some(answer) => answer,
                 None => turns.govern(self.handle(parts, body, Some(cleared), next)).await?,
             };
+            if is_watcher {
+                // Its answer may be of a time when the token was no longer good.
+                let (ledger, now) = (self.replica.applied(), self.replica.time());
+                credentials::authorize(&ledger, bearer(&parts.headers)?, role, now)?;
+            }
             if !is_watcher && is_late_refusal(&answer, arrived) {
                 *answer.status_mut() = StatusCode::GATEWAY_TIMEOUT;
             }
@@ -243,7 +248,7 @@ impl Preflight {
     /// Confirms the quorum and checks the token.
     async fn clear(
         &self,
-        Parts { headers, uri, .. }: &Parts,
+        Parts { headers, uri, method, .. }: &Parts,
         role: Role,
         deadline: Instant,
     ) -> ApiResult<Cleared> {
@@ -269,12 +274,18 @@ impl Preflight {
             }
             _ => (confirm_by(deadline).await?, true),
         };
-        let needs_witnesses = !matches!(self.access, Access::Local(_)) && !self.mends_relays;
-        if needs_witnesses && self.replica.is_unproved() {
-            self.replica.await_witnesses(deadline.min(Instant::now() + WITNESSES_AWAITED)).await;
+        let is_local = matches!(self.access, Access::Local(_));
+        let (needs_witnesses, only_looks) =
+            (!is_local && !self.mends_relays, is_local && method == Method::GET);
+        // What may end the wait for the witnesses still gives those that are running their turn.
+        if !only_looks && self.replica.is_unproved() {
+            let from = if needs_witnesses { Instant::now() } else { self.replica.started };
+            self.replica.await_witnesses(deadline.min(from + WITNESSES_AWAITED)).await;
         }
         // An old disk would call a later token wrong, and that is not the cause.
-        if needs_witnesses && self.replica.forming(&ledger).is_none() {
+        if needs_witnesses && self.replica.forming(&ledger).is_none()
+            || !only_looks && self.replica.is_refuted()
+        {
             self.replica.check_serving(&ledger)?;
         }
         let held = self.replica.authorize(&ledger, token, role, confirmed).await?;
@@ -284,7 +295,7 @@ impl Preflight {
         }
         let team = scope.own().filter(|team| team.as_str() != DEFAULT_TEAM);
         let caller = team.map(|team| format!("{team}/")).unwrap_or_default() + &held.name;
-        if !matches!(self.access, Access::Local(_)) {
+        if !is_local {
             self.replica.check_serving_relays(&ledger)?;
         }
         let token = Some(hash).filter(|it| ledger.access().tokens.contains_key(it));

@@ -103,7 +103,7 @@ pub async fn revoke(
     if node.role == Role::Relay && replica.is_unproved() {
         let index = replica.commit_while_held(revocations::of(&node)).await?;
         tracing::info!(target: "audit", token = write.cleared.caller, index, "revoked {node}");
-        return Ok(Json(Committed { index, needs_backup: false }));
+        return Ok(revocations::until_stored(&replica, index).await);
     }
     replica.check_serving(&write.cleared.ledger)?;
     let request = if is_in_use(&replica, &write.cleared.ledger, &node) {
@@ -150,6 +150,10 @@ pub async fn join(
         return Err(ApiError::no_quorum("this server has not caught up with the join token"));
     }
     check_revocations(&ledger, &claim)?;
+    // An old disk does not know what has been revoked since. A renewal keeps its generation.
+    if claim.basis != Basis::Renewal && replica.is_refuted() {
+        replica.check_serving(&ledger)?;
+    }
     let (takes_any_name, is_host) = (claim.basis == Basis::OpenToken, claim.role == Role::Agent);
     if claim.basis != Basis::Renewal
         && let Some(hold) = ledger.holds_enrolment(claim.generation.epoch, takes_any_name, is_host)
