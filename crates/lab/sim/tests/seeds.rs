@@ -85,7 +85,7 @@ fn a_job_that_is_wrongly_held_still_finishes() {
 
 #[test]
 fn promises_recover_from_a_surge_and_a_sick_host_and_added_replicas_go() {
-    let summary = simulate(Scenario::Traffic, 0..36, false);
+    let summary = simulate(Scenario::Traffic, 0..48, false);
     assert_eq!(summary.failures, []);
     for exercised in [
         "surges",
