@@ -22,7 +22,7 @@ Table formats such as Iceberg work the same way: immutable files, and a small ma
 
 1. Every server keeps its last 30 s of bundles in an `Inbox`, so a new leader counts what the last one had not sealed, and hosts resend nothing.
 2. The leader's `Sealer` counts each bundle whole or not at all. Each second it seals a `Draft`: a file for each minute that it has cells of, the
-   changes to the holes, and the *books*, which say what is counted. The books are written whole, so a new leader replays nothing.
+   changes to the holes, and the *books*, which say what is counted. The books were written whole, and are now [written in pages](books-in-pages.md).
 3. Once a majority has synced the files, the leader proposes the `Change`. It applies only to the manifest that it was drafted from. Then hosts get receipts.
 4. Upkeep is a second series of changes. It rolls seconds into minutes and hours, and drops files by age and size. Late data adds a small file, and
    only the jobs in that file are rolled up again.

@@ -124,7 +124,7 @@ About 12,800 batch tasks ended a second. Admission's median was 30 to 84 ms. No 
 **Wrong guess: that the benchmark's seal of 122 ms was the real one.** Its hosts are never late, and its lives are not read from a ledger.
 **Wrong guess: that a pass with synthetic relays would carry over.** That leader could take more than 8 CPUs, and had no tunnel, and six sources of bundles where the real cell has 24 relays under three.
 
-Next, in this order. None was tried.
+Next, in this order. [The first has since been done](books-in-pages.md).
 
 1. Write only the changes to the books, and the whole of them rarely. Then a seal's cost no longer grows with what hosts owe.
 2. Seal after a large cell's deltas have arrived, and not 0.6 s into the second. Most of the walk then goes.

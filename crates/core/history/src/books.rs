@@ -23,6 +23,7 @@ use crate::{
     pages::{self, Entry, Pages},
     sealer::{SETTLE_SECONDS, STRIDE_SECONDS},
     start::{Start, needs},
+    waiting::{Group, share},
 };
 
 /// Beyond so many, the oldest start that the host no longer holds is forgotten.
@@ -53,13 +54,15 @@ pub(crate) struct Host {
 
 impl Host {
     /// Yields the vouches that now hold.
-    pub fn apply(&mut self, entry: Entry) -> Vec<Vouch> {
+    pub fn apply(&mut self, entry: Entry) -> Vec<Group> {
         match (entry, self.starts.last_mut()) {
             (Entry::Counted(sequence, closes), Some(start)) => {
                 closes.into_iter().for_each(|second| self.calls.reach(second));
                 return start.count(sequence, closes);
             }
-            (Entry::Waits(needs, vouch), Some(start)) => start.wait(needs, vouch),
+            (Entry::Waits(needs, second, shares), Some(start)) => {
+                start.waiting.insert(needs, second, shares);
+            }
             (Entry::GivenUp(sequence), Some(start)) => start.give_up_before(sequence),
             (Entry::Counted(..) | Entry::Waits(..) | Entry::GivenUp(_), None) => {}
             (Entry::Heard(incarnation, age), _) => {
@@ -85,11 +88,17 @@ impl Host {
         Vec::new()
     }
 
+    /// Call it once the host has been read from a file.
+    pub fn share_lists(&mut self) {
+        self.debts.share_lists();
+        self.doubts.share_lists(&self.debts);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.starts.is_empty() && self.debts.is_empty()
     }
 
-    fn enter(&mut self, pages: &mut Pages, entry: Entry) -> Vec<Vouch> {
+    fn enter(&mut self, pages: &mut Pages, entry: Entry) -> Vec<Group> {
         pages.note(self.number, &entry);
         self.apply(entry)
     }
@@ -127,7 +136,7 @@ impl Host {
     fn count(
         &mut self,
         pages: &mut Pages,
-        (one, age): (Contributor, u64),
+        (mut one, age): (Contributor, u64),
         charges: &mut Charges,
         holds: &mut impl FnMut(&Vouch),
     ) {
@@ -140,14 +149,18 @@ impl Host {
         }
         self.hear(pages, &one, age);
         let closes = one.closes.as_ref().map(|(second, _)| *second);
-        self.enter(pages, Entry::Counted(one.sequence, closes)).iter().for_each(&mut *holds);
+        let released = self.enter(pages, Entry::Counted(one.sequence, closes));
+        released.iter().flat_map(Group::vouches).for_each(|vouch| holds(&vouch));
         self.give_up_before(pages, one.kept_from.min(one.sequence));
-        for vouch in &one.vouches {
-            let needs = needs(&one, vouch);
-            if self.last().counted.covers(needs.clone()) {
-                holds(vouch);
-            } else if self.last().may_count(&needs) {
-                self.enter(pages, Entry::Waits(needs, vouch.clone()));
+        one.vouches.sort_by_key(|vouch| vouch.second);
+        for vouches in one.vouches.chunk_by(|a, b| a.second == b.second) {
+            let (second, start) = (vouches[0].second, self.last());
+            let needs = needs(&one, second);
+            if start.counted.covers(needs.clone()) {
+                vouches.iter().for_each(&mut *holds);
+            } else if start.may_count(&needs) {
+                let shares = start.waiting.shortened(&needs, vouches.iter().map(share).collect());
+                self.enter(pages, Entry::Waits(needs, second, shares));
             }
         }
         let Some((second, roster)) = one.closes else { return };
@@ -217,16 +230,17 @@ impl Host {
         self.heard.sort_unstable();
         for same in self.heard.chunk_by(|a, b| a.0 == b.0) {
             let heard = same[same.len() - 1];
-            let mut asked = Vec::from_iter(holds.iter().flatten().copied().chain([heard.0]));
-            asked.sort_unstable();
-            asked.dedup();
-            let done = |asked| {
-                let start = self.starts.iter().rfind(|start| start.incarnation == asked);
-                let heard = self.heard.iter().filter(|it| it.0 == asked).map(|it| it.1);
-                (asked, start.map(|it| it.done(heard)).unwrap_or_default())
-            };
-            let (done, is_for_each_server) =
-                (asked.into_iter().map(done).collect(), holds.is_none());
+            let mut done = vec![(heard.0, Ranges::default())];
+            done.extend(holds.iter().flatten().map(|start| (*start, Ranges::default())));
+            done.sort_unstable_by_key(|(start, _)| *start);
+            done.dedup_by_key(|(start, _)| *start);
+            for (asked, done) in &mut done {
+                if let Some(start) = self.starts.iter().rfind(|it| it.incarnation == *asked) {
+                    *done =
+                        start.done(self.heard.iter().filter(|it| it.0 == *asked).map(|it| it.1));
+                }
+            }
+            let is_for_each_server = holds.is_none();
             receipts.push(Receipt { host: name.clone(), heard, done, is_for_each_server });
         }
         self.heard.clear();

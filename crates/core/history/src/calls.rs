@@ -25,6 +25,12 @@ impl Calls {
         if *second <= self.last && !is_newest {
             return false;
         }
+        let callees = jobs.iter().copied().filter_map(callee_of).map(Some);
+        let live = self.lives.iter().map(|(job, _, end)| end.is_none().then_some(*job));
+        if *second >= self.last && callees.eq(live) {
+            self.last = *second;
+            return false;
+        }
         let mut has_changed = *second < self.last;
         // A new agent may not have heard from the router yet, so the seconds up to its first are still owed.
         let end = self.last.saturating_add(TRUSTED_SECONDS).min(second.saturating_add(1));
@@ -37,9 +43,10 @@ impl Calls {
                 Err(_) => (*ended, has_changed) = (Some(end), true),
             }
         }
-        has_changed |= is_known.contains(&false);
+        has_changed |= is_known.contains(&false) || !self.lives.is_sorted_by_key(|life| life.0);
         let begun = new.into_iter().zip(is_known).filter(|(_, is_known)| !is_known);
         self.lives.extend(begun.map(|(job, _)| (job, *second, None)));
+        self.lives.sort_by_key(|(job, ..)| *job);
         self.last = *second;
         has_changed
     }

@@ -3,7 +3,7 @@
 //! For a second that a host has reported whole, its word on its tasks stands. For any other, the ledger's
 //! does. Each host's debt is its own, so nothing that another host reports can pay it.
 
-use std::{collections::HashMap, ops::Range};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
@@ -68,9 +68,9 @@ impl Charges {
     }
 }
 
-/// Seconds, in order, each with the job of every task that is owed in them, in order.
+/// Seconds, in order, each with the job of every task that is owed in them, in order. Neighbours share a list that is equal.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Debts(Vec<(Range<u64>, Vec<JobId>)>);
+pub(crate) struct Debts(Vec<(Range<u64>, Arc<[JobId]>)>);
 
 impl Debts {
     pub fn is_empty(&self) -> bool {
@@ -84,8 +84,13 @@ impl Debts {
 
     /// The job of each task that is owed in `second`.
     pub fn at(&self, second: u64) -> &[JobId] {
+        self.list_at(second).map_or(&[], |jobs| jobs)
+    }
+
+    /// The same, to be shared.
+    pub fn list_at(&self, second: u64) -> Option<&Arc<[JobId]>> {
         let debt = self.0.get(self.first_after(second));
-        debt.filter(|(seconds, _)| seconds.start <= second).map_or(&[], |(_, jobs)| jobs)
+        debt.filter(|(seconds, _)| seconds.start <= second).map(|(_, jobs)| jobs)
     }
 
     /// The host has not reported `seconds`, in which it had these `lives`, in the order of their jobs. What it owes
@@ -122,7 +127,7 @@ impl Debts {
     /// No jobs, if they are those of the last debt that begins before `second`.
     pub fn shortened(&self, second: u64, jobs: Vec<JobId>) -> Vec<JobId> {
         let before = self.0[..self.0.partition_point(|it| it.0.start < second)].last();
-        if before.is_some_and(|it| it.1 == jobs) { Vec::new() } else { jobs }
+        if before.is_some_and(|it| *it.1 == jobs) { Vec::new() } else { jobs }
     }
 
     /// Takes `jobs` as [`Debts::shortened`] gives them. `seconds` lie within one debt, or touch none.
@@ -131,7 +136,7 @@ impl Debts {
         match self.0[..next].last_mut().filter(|_| jobs.is_empty()) {
             Some((before, _)) if before.end == seconds.start => before.end = seconds.end,
             before => {
-                let jobs = before.map_or(jobs, |it| it.1.clone());
+                let jobs = before.map_or_else(|| jobs.into(), |it| it.1.clone());
                 self.0.insert(next, (seconds, jobs));
                 next += 1;
             }
@@ -177,15 +182,15 @@ impl Debts {
     pub fn shorten(&mut self) {
         for at in (1..self.0.len()).rev() {
             if self.0[at].1 == self.0[at - 1].1 {
-                self.0[at].1.clear();
+                self.0[at].1 = Arc::default();
             }
         }
     }
 
-    /// Undoes that.
-    pub fn lengthen(&mut self) {
+    /// Undoes that, and shares the lists that were stored twice.
+    pub fn share_lists(&mut self) {
         for at in 1..self.0.len() {
-            if self.0[at].1.is_empty() {
+            if self.0[at].1.is_empty() || self.0[at].1 == self.0[at - 1].1 {
                 self.0[at].1 = self.0[at - 1].1.clone();
             }
         }

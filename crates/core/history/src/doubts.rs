@@ -2,7 +2,7 @@
 //!
 //! Such a task is in the second's cell and in its holes. A query expects it once, and takes it as unmeasured.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
@@ -16,7 +16,7 @@ const MAX_ROSTERS: usize = 32;
 pub(crate) struct Doubts {
     /// Owed seconds, in order, each with the job of every task that is in doubt. A second that two agents closed
     /// is there twice.
-    charged: Vec<(u64, Vec<JobId>)>,
+    charged: Vec<(u64, Arc<[JobId]>)>,
     /// The closed seconds that are neither whole nor owed yet, each with its tasks. Every host's newest is one, so
     /// they are not written. A new leader has `None`, and doubts all that the ledger lists.
     #[serde(skip)]
@@ -96,7 +96,8 @@ impl Doubts {
 
     /// No `jobs` stand for all that are owed in that second.
     pub fn charge(&mut self, second: u64, jobs: Vec<JobId>, debts: &Debts) {
-        let jobs = if jobs.is_empty() { debts.at(second).into() } else { jobs };
+        let owed = debts.list_at(second).filter(|_| jobs.is_empty()).cloned();
+        let jobs = owed.unwrap_or_else(|| jobs.into());
         self.charged.insert(self.places(second).end, (second, jobs));
     }
 
@@ -110,13 +111,17 @@ impl Doubts {
 
     /// Empties each list that has all that is owed in its second, for storing.
     pub fn shorten(&mut self, debts: &Debts) {
-        self.charged.iter_mut().filter(|it| it.1 == debts.at(it.0)).for_each(|it| it.1.clear());
+        for (_, jobs) in self.charged.iter_mut().filter(|it| *it.1 == *debts.at(it.0)) {
+            *jobs = Arc::default();
+        }
     }
 
-    /// Undoes that.
-    pub fn lengthen(&mut self, debts: &Debts) {
-        for (second, jobs) in self.charged.iter_mut().filter(|it| it.1.is_empty()) {
-            *jobs = debts.at(*second).into();
+    /// Undoes that, and shares the lists that were stored twice.
+    pub fn share_lists(&mut self, debts: &Debts) {
+        for (second, jobs) in &mut self.charged {
+            if let Some(owed) = debts.list_at(*second).filter(|it| jobs.is_empty() || *it == jobs) {
+                *jobs = owed.clone();
+            }
         }
     }
 }

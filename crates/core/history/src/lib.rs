@@ -32,6 +32,7 @@ mod start;
 mod steps;
 mod totals;
 mod upkeep;
+mod waiting;
 
 pub use debts::Life;
 pub use draft::Draft;

@@ -1,8 +1,8 @@
 //! How the books are stored, so that a seal costs what has changed and not what hosts owe.
 //!
-//! Each seal writes one *page*: the entries since the last seal, and then some hosts whole. Hosts take turns at that,
-//! and a page is dropped once every host has been written whole in a later one. So no seal writes all of the books,
-//! and a new leader reads about three times their size.
+//! Each seal writes one *page*: the entries since the last seal, and as many bytes again of whole hosts. Hosts take turns
+//! at that, and a page is dropped once every host has been written whole in a later one. So no seal writes all of the
+//! books, and a new leader reads about twice their size.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -13,7 +13,6 @@ use std::{
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tailbound_feed::Vouch;
 use tailbound_model::{HostName, Incarnation, JobId};
 
 use crate::{
@@ -21,12 +20,11 @@ use crate::{
     books::Host,
     calls::Calls,
     file::{checked, decode},
+    waiting::Share,
 };
 
 /// A server of an earlier cluster version reads the books from one file.
 pub(crate) const SINCE_VERSION: u32 = 4;
-/// A page has one byte of whole hosts for so many of entries.
-const ENTRY_BYTES_PER_WHOLE: usize = 2;
 /// However little changes, every host's turn comes within about so many seals. This bounds the manifest.
 const LONGEST_ROUND: usize = 1024;
 /// So the books of a few hosts take one file.
@@ -41,8 +39,8 @@ pub(crate) enum Entry {
     Heard(Incarnation, u64),
     /// A delta, and the second that it closes.
     Counted(u64, Option<u64>),
-    /// A vouch holds once these deltas are counted.
-    Waits(Range<u64>, Vouch),
+    /// Vouches for a second hold once these deltas are counted. None stands for those that wait beside them.
+    Waits(Range<u64>, u64, Vec<Share>),
     /// No delta before this one will be counted any more.
     GivenUp(u64),
     Forgotten(Incarnation),
@@ -153,7 +151,7 @@ impl Pages {
         if !mem::replace(&mut self.is_chained, true) {
             self.new = hosts.keys().cloned().collect();
         }
-        let share = (self.entries.len() / ENTRY_BYTES_PER_WHOLE).max(self.bytes / LONGEST_ROUND);
+        let share = self.entries.len().max(self.bytes / LONGEST_ROUND);
         let (share, mut wholes) = (share.max(LEAST_WHOLE_BYTES), Vec::new());
         for name in mem::take(&mut self.new) {
             if let Some(host) = hosts.get_mut(&name) {
@@ -192,10 +190,9 @@ pub(crate) fn read(
         let content = checked(files, file)?;
         let Page { mut hosts, mut entries, gone, mut wholes } = decode(file, &content)?;
         if !hosts.is_empty() {
-            // Release 0.6 kept these in the order of their arrival.
             for host in hosts.values_mut() {
-                host.starts.iter_mut().for_each(|it| it.waiting.sort_by_key(|it| it.0.end));
                 host.doubts.sort();
+                host.share_lists();
             }
             return Ok((hosts, Pages::default()));
         }
@@ -208,8 +205,7 @@ pub(crate) fn read(
             let before = wholes.len();
             let (number, name, mut host): (u64, HostName, Host) = take(file, &mut wholes)?;
             host.number = number;
-            host.debts.lengthen();
-            host.doubts.lengthen(&host.debts);
+            host.share_lists();
             let turn = Turn { seal: file.number, number, name, bytes: before - wholes.len() };
             known.insert(number, (turn, host));
         }

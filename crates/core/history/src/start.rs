@@ -6,10 +6,13 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tailbound_feed::{Contributor, Vouch};
+use tailbound_feed::Contributor;
 use tailbound_model::Incarnation;
 
-use crate::Ranges;
+use crate::{
+    Ranges,
+    waiting::{Group, Waiting},
+};
 
 /// A receipt repeats so many of the oldest and of the newest runs of counted deltas, in case earlier receipts were
 /// lost. A host works on its backlog from both ends.
@@ -26,15 +29,13 @@ pub(crate) struct Start {
     pub closed: Ranges,
     /// The history's age at about the time when it was last heard.
     pub heard: u64,
-    /// Each with the deltas that may hold its second's requests, some of which are still to come. They are in the
-    /// order of the last of those.
-    pub waiting: Vec<(Range<u64>, Vouch)>,
+    pub waiting: Waiting,
 }
 
-/// The deltas that may hold the requests that `one` vouches for. A host makes at most one for each second that it closes.
-pub(crate) fn needs(one: &Contributor, vouch: &Vouch) -> Range<u64> {
+/// The deltas that may hold the requests of a `second` that `one` vouches for. A host makes at most one for each second that it closes.
+pub(crate) fn needs(one: &Contributor, second: u64) -> Range<u64> {
     let closed = one.closes.as_ref().map_or(one.made, |(second, _)| *second);
-    let first = one.sequence.saturating_sub(closed.saturating_sub(vouch.second)).max(1);
+    let first = one.sequence.saturating_sub(closed.saturating_sub(second)).max(1);
     first..one.sequence.saturating_add(1)
 }
 
@@ -63,32 +64,23 @@ impl Start {
         self.closed.covers(seconds.start.saturating_sub(1)..seconds.end.saturating_add(1))
     }
 
-    /// How many of the waiting vouches need no delta from `sequence` on.
-    fn waiting_before(&self, sequence: u64) -> usize {
-        self.waiting.partition_point(|(needs, _)| needs.end <= sequence)
-    }
-
     /// Counts a delta, and yields the vouches that waited for no other.
-    pub fn count(&mut self, sequence: u64, closes: Option<u64>) -> Vec<Vouch> {
+    pub fn count(&mut self, sequence: u64, closes: Option<u64>) -> Vec<Group> {
         let alone = |number: u64| number..number.saturating_add(1);
         self.counted.insert(alone(sequence));
         closes.into_iter().for_each(|second| self.closed.insert(alone(second)));
-        let run = self.waiting.first().and_then(|_| self.counted.within(alone(sequence)).next());
-        let Some(run) = run else { return Vec::new() };
-        let near = self.waiting_before(sequence)..self.waiting_before(run.end);
-        self.waiting.extract_if(near, |it| it.0.start >= run.start).map(|it| it.1).collect()
-    }
-
-    pub fn wait(&mut self, needs: Range<u64>, vouch: Vouch) {
-        self.waiting.insert(self.waiting_before(needs.end), (needs, vouch));
+        if self.waiting.is_empty() {
+            return Vec::new();
+        }
+        let run = self.counted.within(alone(sequence)).next();
+        run.map_or(Vec::new(), |run| self.waiting.release(sequence, run))
     }
 
     pub fn give_up_before(&mut self, sequence: u64) {
         self.floor = sequence;
         self.counted.forget_before(sequence);
         let mut waiting = std::mem::take(&mut self.waiting);
-        let near = waiting.iter().take_while(|(needs, _)| needs.start < sequence).count();
-        waiting.extract_if(..near, |(needs, _)| !self.may_count(needs)).for_each(drop);
+        waiting.give_up_before(sequence, |needs| self.may_count(needs));
         self.waiting = waiting;
     }
 

@@ -15,6 +15,9 @@ use tailbound_model::{
 };
 use tailbound_sketch::{Recorder, Series};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 pub const EPOCH: u64 = 1_800_000_000;
 const TASKS_PER_HOST: usize = 15;
 /// The services that each host's router calls.
