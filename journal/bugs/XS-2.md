@@ -23,7 +23,7 @@ The longer simulation also found that a host resent 16 deltas for each receipt, 
 **Tests.** In `crates/core/history`, `every_count_is_exact_after_a_long_overload_with_all_faults` fails on the old rules at seed 0, with "fewer requests than were confirmed".
 `tests/history/lone/backlog.rs` checks after every seal that what is confirmed is exactly what is stored. `src/books/tests.rs` has the crash loop, and `host/outbox.rs` in `crates/core/feed` the inherited delta.
 
-On real processes, the tester's case now fills in all 290 gaps, 28 s after the link is healed.
+On real processes, the tester's case now fills in all of its 300 gaps, 28 s after the link is healed.
 
 **Cost.** The books have a new format from cluster version 4. A new leader takes longer to read them, and the leader's memory grows with the gaps that hosts hold. The essay has the figures.
 
