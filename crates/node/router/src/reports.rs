@@ -65,7 +65,7 @@ impl Reporter<'_> {
             ..RouterReport::default()
         };
         report.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-        self.table.services().iter().for_each(|service| service.report(report, is_last));
+        self.table.reported().iter().for_each(|service| service.report(report, is_last));
         report.windows.drain(..report.windows.len().saturating_sub(MAX_KEPT_WINDOWS));
         report.refused.drain(..report.refused.len().saturating_sub(MAX_KEPT_WINDOWS));
         report.failed_answers.drain(..report.failed_answers.len().saturating_sub(MAX_KEPT_WINDOWS));

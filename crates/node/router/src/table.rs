@@ -12,13 +12,17 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use tailbound_model::Mono;
 use tailbound_routing::Jobs;
+use tailbound_transport::clock;
 use tailbound_wire::Callee;
 use tokio::io::unix::AsyncFd;
 
 use crate::{Destination, Folder, gate::Gate, service::Service};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// By then a second has been reported, and its host has closed it.
+const LAST_SECOND: Duration = Duration::from_secs(2);
 
 /// Whether a service has a part of the proxy's reserve.
 pub(crate) type IsGuaranteed = fn(&Destination, &Callee) -> bool;
@@ -30,6 +34,8 @@ pub(crate) struct Table {
     jobs: Mutex<Jobs>,
     changes: AsyncFd<OwnedFd>,
     services: RwLock<HashMap<Ipv4Addr, Arc<Service>>>,
+    /// The services that have gone from the folder, each with when it last had a call open.
+    removed: Mutex<Vec<(Arc<Service>, Mono)>>,
 }
 
 impl Table {
@@ -38,8 +44,8 @@ impl Table {
         inotify::add_watch(&changes, folder.services(), WatchFlags::MOVED_TO | WatchFlags::DELETE)?;
         // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
         let changes = unsafe { AsyncFd::register(changes) }?;
-        let (jobs, services) = Default::default();
-        let table = Self { folder, gate, is_guaranteed, jobs, changes, services };
+        let (jobs, services, removed) = Default::default();
+        let table = Self { folder, gate, is_guaranteed, jobs, changes, services, removed };
         table.folder.addresses()?.into_iter().for_each(|address| table.reload(address));
         Ok(table)
     }
@@ -53,8 +59,17 @@ impl Table {
         })
     }
 
-    pub fn services(&self) -> Vec<Arc<Service>> {
-        self.services.read().values().cloned().collect()
+    /// The services that may have calls to report. One that was removed stays until its last call has been reported.
+    pub fn reported(&self) -> Vec<Arc<Service>> {
+        // No service moves from the one list to the other meanwhile.
+        let (services, mut removed, now) =
+            (self.services.read(), self.removed.lock(), clock::now());
+        removed.retain_mut(|(service, used)| {
+            let is_due = now.since(*used) < LAST_SECOND;
+            *used = if Arc::strong_count(service) > 1 { now } else { *used };
+            is_due || *used == now
+        });
+        removed.iter().map(|(service, _)| service).chain(services.values()).cloned().collect()
     }
 
     /// Follows the folder, and closes idle connections.
@@ -118,10 +133,13 @@ impl Table {
         };
         count(&mut jobs, new.as_deref(), 1);
         self.gate.set_jobs(*jobs);
-        let _replaced = match new {
-            Some(service) => self.services.write().insert(address, service),
-            None => self.services.write().remove(&address),
+        let mut services = self.services.write();
+        let replaced = match &new {
+            Some(service) => services.insert(address, service.clone()),
+            None => services.remove(&address),
         };
+        let removed = replaced.filter(|old| !new.is_some_and(|new| Arc::ptr_eq(old, &new)));
+        self.removed.lock().extend(removed.map(|service| (service, clock::now())));
     }
 }
 
