@@ -248,7 +248,7 @@ impl Control {
             }
             Some(watched) => {
                 self.watch(clocks.now, &watched);
-                self.sensors.measure(clocks.now, &watched, None);
+                self.sensors.measure(clocks.now, &watched, None, true);
             }
             None => {}
         }

@@ -175,7 +175,7 @@ impl Sensors {
             },
         );
         if key.committed && !on_trial {
-            self.measure(clocks.now, watched, earlier);
+            self.measure(clocks.now, watched, earlier, false);
         }
         if !key.committed {
             self.jobs.entry(key.job).or_insert_with(|| Job {
@@ -189,8 +189,14 @@ impl Sensors {
         }
     }
 
-    /// Starts measuring a committed task that has been added.
-    pub fn measure(&mut self, now: Mono, watched: &Watched, earlier: Option<Service>) {
+    /// Starts measuring a committed task that has been added. One that `was_tested` just now has had no client yet.
+    pub fn measure(
+        &mut self,
+        now: Mono,
+        watched: &Watched,
+        earlier: Option<Service>,
+        was_tested: bool,
+    ) {
         for (&id, _) in self.tasks.iter().filter(|(_, task)| task.service.is_none()) {
             // A restart keeps its connections. Any other watch is left over from a load test.
             if id != watched.key.task || earlier.is_none() {
@@ -202,7 +208,7 @@ impl Sensors {
         let ports = service.ports();
         if !ports.is_empty() {
             let id = watched.key.task;
-            let is_new = !self.is_adopting && now.since(task.started) < YOUNG;
+            let is_new = was_tested || !self.is_adopting && now.since(task.started) < YOUNG;
             self.timing.watch(&task.group, &ports, service.limits(), task.spans.patterns(), is_new);
             self.timing.listens(id, &self.network.listening(ports));
         }
