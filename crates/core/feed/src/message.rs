@@ -246,6 +246,7 @@ pub enum FromHost {
         heard: Option<Echo>,
     },
     /// Sent, with the host's own clock, while beacons are either late or say that time has stepped back.
+    /// A gateway sends it every second, so that relays and servers know the way to it.
     AskTime(Mono),
     /// A random number for a server to sign, by which the host renews its [`crate::Lease`].
     Challenge(u128),

@@ -147,12 +147,17 @@ pub struct CallReport {
     /// The routers and gateways that are at work, with the jobs that each serves, busy or not.
     #[serde(default)]
     pub proxies: BTreeMap<HostName, Vec<JobId>>,
+    /// Those of them that are gateways, and have stopped in good order after their clients had left them.
+    #[serde(default)]
+    pub leaving: std::collections::BTreeSet<HostName>,
 }
 
 impl CallReport {
     /// Adds what was said `later`.
     pub fn merge(&mut self, later: &Self) {
         self.proxies.extend(later.proxies.clone());
+        self.leaving.retain(|name| !later.proxies.contains_key(name));
+        self.leaving.extend(later.leaving.iter().cloned());
         for (job, stats) in &later.services {
             self.services.entry(*job).or_default().merge(stats);
         }
@@ -184,7 +189,7 @@ impl CallReport {
         self.services.values().chain(self.replicas.values()).all(|stats| {
             matches!(&stats.named[..], [only] if only.id == caller)
                 && stats.others == CallCounts::default()
-        }) && self.proxies.keys().all(|name| CallerId::from(name) == caller)
+        }) && self.proxies.keys().chain(&self.leaving).all(|name| CallerId::from(name) == caller)
     }
 
     /// How many services, replicas and proxies it lists.

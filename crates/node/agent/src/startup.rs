@@ -99,11 +99,10 @@ fn receiver(
 /// Takes over what earlier agents had counted. The spool sends their deltas, and the guard the rest.
 fn take_counts(
     folder: &Folder,
-    own: tailbound_model::Incarnation,
     uplink: &tailbound_hierarchy::Uplink,
 ) -> std::io::Result<(Spool, Stashed)> {
     let mut stashed = stash::place(folder).as_deref().map(Stashed::read).unwrap_or_default();
-    Ok((Spool::start(folder.unsent(), own, uplink.clone(), stashed.deltas.take())?, stashed))
+    Ok((Spool::start(folder.unsent(), uplink.clone(), stashed.deltas.take())?, stashed))
 }
 
 async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::Result<()> {
@@ -138,7 +137,7 @@ async fn serve(options: Options, started: &OnceCell<(Guard, Spool)>) -> anyhow::
     let turns = uplink::Turns::default();
     let (uplink, queries) = uplink::start(identity, options.relays.clone(), hello, turns.clone())?;
     tokio::spawn(machine.follow(uplink.clone()));
-    let (spool, stashed) = take_counts(&folder, incarnation, &uplink)?;
+    let (spool, stashed) = take_counts(&folder, &uplink)?;
 
     let listen = ports::span_address(otlp.port);
     let (guard, evictions) = Guard::start(tailbound_guard::Config {

@@ -7,6 +7,7 @@
 //!
 //! It keeps both in its folder, so it serves, and can restart, while the rest of the cluster is away.
 
+mod counts;
 mod holder;
 mod sockets;
 mod source;
@@ -24,14 +25,14 @@ use std::{
 use anyhow::{Context, Result};
 use tailbound_hierarchy::{Uplink, parse_address};
 use tailbound_router::{
-    Addresses, Folder, Threads, collect_reports,
+    Addresses, Folder, Threads,
     front::{Front, IpNet, Routes, Settings},
 };
 use tailbound_transport::{Role, daemon, enrol::NodeArgs, vital};
 use tailbound_wire::RouteTable;
 use tokio::{sync::watch, time::sleep};
 
-use crate::{sockets::Inherited, source::Source};
+use crate::{counts::Counts, sockets::Inherited, source::Source};
 
 /// How soon a write that failed is tried again.
 const RETRY: Duration = Duration::from_secs(1);
@@ -91,7 +92,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             listener.with_context(|| format!("cannot listen on {address} (--{name})"))
         };
         let (http, https) = (listen("http", args.http)?, listen("https", args.https)?);
-        let front = tokio::select! {
+        let (front, counts) = tokio::select! {
             front = start(args, https.local_addr()?.port()) => front?,
             () = &mut stop => return Ok(ExitCode::SUCCESS),
         };
@@ -103,15 +104,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
         // A gateway that is told to stop is not coming back, so its clients should go elsewhere at once.
         let stop = async {
             stop.await;
+            counts.handle_closed();
             drop(sockets);
         };
         front.serve(http, https, Threads::start(usize::MAX)?, stop).await?;
+        counts.finish().await;
         Ok(ExitCode::SUCCESS)
     })
 }
 
 /// Returns once it has routes, so that it never says of a route that it does not exist for want of them.
-async fn start(args: Args, https_port: u16) -> Result<Arc<Front>> {
+async fn start(args: Args, https_port: u16) -> Result<(Arc<Front>, Counts)> {
     anyhow::ensure!(!args.node.join.is_empty(), "give --join URL; a gateway gets its routes there");
     let node = args.node.enrol(Role::Gateway).await?;
     let folder = Folder::open(&node.dir.path().join("router"))?;
@@ -126,10 +129,11 @@ async fn start(args: Args, https_port: u16) -> Result<Arc<Front>> {
         uplink: Uplink::start_for_gateway(node.identity.clone(), args.relays)?,
         front: front.clone(),
     };
-    tokio::spawn(vital::task(pass_on_reports(writer.folder.clone(), writer.uplink.clone())));
+    let data = node.dir.path().to_owned();
     let mut source = Source::new(node, args.node.join)?;
     let first = source.next().await;
     writer.apply(&first);
+    let counts = Counts::start(&data, writer.folder.clone(), writer.uplink.clone())?;
     let (latest, tables) = watch::channel(first);
     tokio::spawn(vital::task(async move { while latest.send(source.next().await).is_ok() {} }));
     tokio::spawn(vital::task(writer.follow(tables)));
@@ -137,12 +141,7 @@ async fn start(args: Args, https_port: u16) -> Result<Arc<Front>> {
         let front = front.clone();
         daemon::serve_metrics(address, move || metrics(&front)).await?;
     }
-    Ok(front)
-}
-
-async fn pass_on_reports(folder: Folder, uplink: Uplink) {
-    let reports = collect_reports(&folder, |worker, report| uplink.calls(worker, report));
-    tokio::join!(reports, uplink.close_seconds());
+    Ok((front, counts))
 }
 
 /// Hands the proxy its routes and their endpoints.

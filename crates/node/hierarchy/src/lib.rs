@@ -13,6 +13,7 @@ pub mod relay;
 mod revoked;
 mod seal;
 mod simulated;
+mod spool;
 mod uplink;
 mod witnesses;
 
@@ -26,6 +27,7 @@ pub use seal::{
     routes::{RouteKey, RouteRequest},
 };
 pub use simulated::Simulated;
+pub use spool::Spool;
 pub use tailbound_directory::Stamp;
 pub use tailbound_feed::{
     ALL_BATCH, Account, AccountQuery, Answer, Attempts, Bundle, Cell, Excerpt, FleetTime,

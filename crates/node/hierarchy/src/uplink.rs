@@ -260,6 +260,15 @@ impl Uplink {
         self.shared.change(|state| state.feed.push_calls(clock::now(), worker, report));
     }
 
+    /// See [`HostFeed::handle_closed`].
+    pub fn closed(&self) {
+        self.shared.state.lock().feed.handle_closed(clock::now());
+    }
+
+    pub(crate) fn incarnation(&self) -> Incarnation {
+        self.shared.incarnation
+    }
+
     /// Closes each second, for a node that has a router and no tasks of its own to measure.
     pub async fn close_seconds(&self) {
         loop {

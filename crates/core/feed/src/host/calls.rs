@@ -12,6 +12,7 @@ use tailbound_model::{JobId, Millicores, Mono};
 use tailbound_routing::RouterReport;
 use tailbound_sketch::Summary;
 
+use super::closing::Closing;
 use crate::{FleetTime, JobWindow, called};
 
 /// How many seconds wait for a router that is behind. Older ones stay uncovered.
@@ -39,11 +40,37 @@ pub(super) struct Calls {
     windows: VecDeque<(Mono, JobId, Summary, [u64; 3])>,
     /// The seconds that are closed, with the jobs that they listed.
     unvouched: VecDeque<(u64, Vec<JobId>)>,
+    /// Only a gateway has this.
+    closing: Option<Closing>,
 }
 
 impl Calls {
+    pub fn of_gateway() -> Self {
+        Self { closing: Some(Closing::default()), ..Self::default() }
+    }
+
+    /// The gateway takes no more clients.
+    pub fn handle_closed(&mut self, now: Mono) {
+        self.closing.iter_mut().for_each(|it| it.handle_closed(now));
+    }
+
+    /// When a gateway closed, unless its clients had left it. Nobody counts those that it refuses.
+    pub fn refuses_from(&self) -> Option<Mono> {
+        self.closing.as_ref().and_then(Closing::at).filter(|_| !self.is_leaving())
+    }
+
+    /// Whether it is a gateway that has closed after its clients had left it.
+    pub fn is_leaving(&self) -> bool {
+        let through = self.workers.values().map(|it| it.0).min();
+        self.closing.as_ref().is_some_and(|it| it.was_left(through))
+    }
+
     pub fn handle_report(&mut self, now: Mono, worker: u64, report: RouterReport) {
+        let busy = report.windows.iter().map(|it| it.0).chain(report.refused.iter().map(|it| it.0));
+        self.closing.iter_mut().for_each(|it| busy.clone().for_each(|at| it.handle_requests(at)));
         match self.workers.insert(worker, (report.through, report.cpu_time)) {
+            // A gateway's one worker has counted since it began to serve.
+            None if self.closing.is_some() && self.whole_from == Mono(0) => {}
             None => self.whole_from = now,
             Some((through, before)) => {
                 if report.through.since(through) > STALL {
@@ -98,6 +125,9 @@ impl Calls {
     pub fn handle_gone(&mut self, now: Mono, worker: u64) {
         self.workers.remove(&worker);
         self.whole_from = now;
+        if self.is_leaving() {
+            self.jobs.clear();
+        }
     }
 
     /// The windows for a delta that closes a second, or for the last delta of an agent.
@@ -120,7 +150,12 @@ impl Calls {
         let through =
             self.workers.values().map(|it| &it.0).min().filter(|_| self.windows.is_empty());
         let is_reported = |second: u64| through.is_some_and(|it| time.nearest_second(*it) > second);
-        let is_whole = |second| is_reported(second) && time.start_of(second) >= self.whole_from;
+        let closed_at = self.refuses_from();
+        let is_whole = |second| {
+            is_reported(second)
+                && time.start_of(second) >= self.whole_from
+                && closed_at.is_none_or(|at| time.start_of(second + 1) <= at)
+        };
         for (second, jobs) in self.unvouched.iter().filter(|(second, _)| is_whole(*second)) {
             let kept = jobs.iter().filter(|job| self.jobs.binary_search(job).is_ok());
             taken.extend(kept.map(|job| JobWindow { measured: 1.0, ..empty(job, *second) }));

@@ -2,6 +2,7 @@
 
 mod allowance;
 mod calls;
+mod closing;
 mod delta;
 mod lease;
 mod lived;
@@ -123,6 +124,7 @@ impl HostFeed {
     pub fn new(hello: Hello, own: FleetTime) -> Self {
         Self {
             outbox: Outbox::new(hello.incarnation, KEPT_BYTES),
+            calls: if hello.host.is_gateway() { Calls::of_gateway() } else { Calls::default() },
             hello,
             hello_at: Some(Mono(0)),
             held: None,
@@ -137,8 +139,6 @@ impl HostFeed {
             clock: FleetClock::of_host(own),
             replicas: Replicas::default(),
             reports: Reports::default(),
-
-            calls: Calls::default(),
             call_report: None,
             relay: Told::default(),
             heard: Mono(0),
@@ -292,27 +292,41 @@ impl HostFeed {
     /// Takes a report from one of the router's workers, or `None` when that worker has gone. Its
     /// windows go up with the next sketches.
     pub fn push_calls(&mut self, now: Mono, worker: u64, report: Option<RouterReport>) {
-        let Some(mut report) = report else { return self.calls.handle_gone(now, worker) };
-        // Its last word is that it serves no job, so that its silence then means nothing.
-        if !report.jobs.is_empty() || self.calls.has_jobs() {
-            let jobs = std::collections::BTreeSet::from_iter(report.jobs.iter().copied());
-            report.calls.proxies = [(self.hello.host.clone(), Vec::from_iter(jobs))].into();
+        let (is_gateway, had_jobs) = (self.hello.host.is_gateway(), self.calls.has_jobs());
+        let (mut said, mut jobs, mut at) = (CallReport::default(), BTreeSet::new(), now);
+        if let Some(mut report) = report {
+            (said, at) = (std::mem::take(&mut report.calls), report.at);
+            jobs.extend(report.jobs.iter().copied());
+            // A router's callers are on its own host, but a gateway's come over the network.
+            if is_gateway && self.is_relay_silent(now) {
+                self.calls.doubt_if_idle(now, &report);
+            }
+            self.calls.handle_report(now, worker, report);
+        } else {
+            self.calls.handle_gone(now, worker);
+            if !self.calls.is_leaving() {
+                return;
+            }
         }
-        if !report.calls.is_empty() {
-            let (second, caller) =
-                (self.time().second(report.at), CallerId::from(&self.hello.host));
+        // A router's last word is that it serves no job. A gateway's silence always means something.
+        if (!jobs.is_empty() || had_jobs || is_gateway) && self.calls.refuses_from().is_none() {
+            said.proxies = [(self.hello.host.clone(), Vec::from_iter(jobs))].into();
+            said.leaving.extend(self.calls.is_leaving().then(|| self.hello.host.clone()));
+        }
+        if !said.is_empty() {
+            let (second, caller) = (self.time().second(at), CallerId::from(&self.hello.host));
             let unsent = self.call_report.take().filter(|(earlier, _)| *earlier == second);
             let (_, mut calls) = unsent.unwrap_or_default();
-            report.calls.sign(caller);
-            calls.merge(&report.calls);
+            said.sign(caller);
+            calls.merge(&said);
             calls.thin(SAMPLED_REPLICAS, second ^ u64::from(caller.0) << 32);
             self.call_report = Some((second, calls));
         }
-        // A router's callers are on its own host, but a gateway's come over the network.
-        if self.hello.host.is_gateway() && self.is_relay_silent(now) {
-            self.calls.doubt_if_idle(now, &report);
-        }
-        self.calls.handle_report(now, worker, report);
+    }
+
+    /// A gateway has stopped taking clients. Unless they had left it, its seconds from now on are not covered.
+    pub fn handle_closed(&mut self, now: Mono) {
+        self.calls.handle_closed(now);
     }
 
     fn is_relay_silent(&self, now: Mono) -> bool {
@@ -475,7 +489,10 @@ impl HostFeed {
         if self.digest_due {
             urgent.extend(self.digest.clone());
         }
-        if self.clock.poll_question(now) {
+        // Receipts come down the way that a host's messages went up, and a gateway has no other to send.
+        let is_due = self.hello.host.is_gateway() && (self.interrupted || now >= self.holding_at);
+        self.holding_at = if is_due { now + HOLDING_INTERVAL } else { self.holding_at };
+        if self.clock.poll_question(now) || is_due {
             urgent.push(FromHost::AskTime(now));
         }
         (self.interrupted, self.digest_due) = (false, false);
