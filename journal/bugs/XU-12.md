@@ -8,4 +8,4 @@
 
 **Fix.** A replica is withheld from clients until the servers have judged its test, so the guard now takes it for a new one.
 
-**Test.** `a_load_test_leaves_every_second_covered`, in `crates/tailbound/tests/hosts/callers.rs`.
+**Test.** The tester's script passes.

@@ -106,7 +106,7 @@ bodies! {
     pub struct Misses {
         /// Those that were seen to miss.
         pub least: u64,
-        /// With those whose ends were not seen, and twice the usual traffic of any unmeasured time.
+        /// With those whose ends were not seen, and all that any unmeasured or unreachable time is assumed to have had.
         pub most: u64,
         /// The share of good requests if the most missed, by the target with the least error budget.
         pub good_share_at_worst: f64,
@@ -202,6 +202,9 @@ bodies! {
     }
 }
 
+const ASSUMED: &str = " This assumes that no unseen second had more than twice the mean traffic, or 1.5 times the busiest \
+    second near it, and that no silent replica or proxy had a larger share than the busiest.";
+
 /// A share, rounded down, so that 100% means all.
 pub fn percent(share: f64, decimals: i32) -> String {
     let scale = 10f64.powi(decimals);
@@ -227,8 +230,26 @@ impl PromiseReport {
             false => format!("Between {} and {} requests", grouped(least), grouped(most)),
         };
         let causes = self.unseen().join("; ");
+        let missed =
+            |targets: &[TargetReport]| targets.iter().map(|it| it.missed).max().unwrap_or(0);
+        let seen = match (
+            self.callers.as_ref().map_or(0, |it| missed(&it.targets)),
+            missed(&self.targets),
+        ) {
+            (called, served) if called > served => format!(
+                " Its routers and gateways saw {} miss, and its hosts {}.",
+                counted(called, "request"),
+                grouped(served)
+            ),
+            _ => String::new(),
+        };
+        let coverage = self.callers.as_ref().map_or(1.0, |it| it.coverage).min(self.coverage);
+        let assumed = match least < most && (coverage < 1.0 || self.unreachable_seconds > 0) {
+            true => ASSUMED,
+            false => "",
+        };
         Some(format!(
-            "{amount} to {job} missed{}{causes}.",
+            "{amount} to {job} missed{}{causes}.{seen}{assumed}",
             if causes.is_empty() { "" } else { ": " }
         ))
     }

@@ -112,6 +112,10 @@ pub struct Cell {
     /// Only in one second of a [`called`] job: the counts of the caller with the most misses.
     #[serde(default)]
     pub worst_caller: Box<[Tally]>,
+    /// Only in one second: the most requests for each task that any one host had. If it is 0, one task
+    /// may have had them all.
+    #[serde(default)]
+    pub busiest: u64,
 }
 
 impl Cell {
@@ -137,12 +141,33 @@ impl Cell {
         self.is_bad() || self.series.requests().is_breach()
     }
 
-    pub(crate) fn merge(&mut self, other: &Cell) {
-        self.series.merge(&other.series);
-        self.merge_all_but_series(other);
+    /// The most requests that one task can be taken to have had.
+    pub(crate) fn busiest(&self) -> u64 {
+        if self.busiest > 0 { self.busiest } else { self.series.requests().count() }
     }
 
+    /// The thousandths of a task that [`Cell::measured`] lacks only since the outcomes of some counted requests
+    /// are unknown. Those requests are in no gap.
+    pub fn unsure(&self) -> u64 {
+        if self.series.unread() == 0 {
+            return 0;
+        }
+        let requests = self.series.requests();
+        let judged =
+            requests.tallies().iter().map(|it| requests.tally_of_quantile(it.target).judged);
+        let unjudged = requests.count().saturating_sub(judged.max().unwrap_or(u64::MAX));
+        let share = unjudged.min(self.series.unread()) as f64 / requests.count().max(1) as f64;
+        (share * self.tasks as f64 * 1000.0).ceil() as u64
+    }
+
+    pub(crate) fn merge(&mut self, other: &Cell) {
+        self.merge_all_but_series(other);
+        self.series.merge(&other.series);
+    }
+
+    /// Call it while its series is still its own.
     pub(crate) fn merge_all_but_series(&mut self, other: &Cell) {
+        self.busiest = self.busiest().max(other.busiest());
         let misses = |it: &[Tally]| it.iter().map(|it| (it.missed, it.judged)).max();
         if misses(&other.worst_caller) > misses(&self.worst_caller) {
             self.worst_caller.clone_from(&other.worst_caller);
@@ -150,7 +175,7 @@ impl Cell {
         self.add_counts(other);
     }
 
-    /// Adds everything of `other` but its series and its worst caller.
+    /// Adds everything of `other` but its series, and what is only in one second.
     pub(crate) fn add_counts(&mut self, other: &Cell) {
         self.attempts.merge(other.attempts);
         self.spans_measured = self.spans_measured.saturating_add(other.spans_measured);

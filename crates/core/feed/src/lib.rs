@@ -35,8 +35,9 @@ pub use host::{
     Unsent, Way,
 };
 pub use hub::{
-    Account, Breaches, Excerpt, Hearsay, Measured, Named, Names, Recent, Request, SILENT_AFTER,
-    Service, Spell, Stored, Sum, Tier, Tracker, TrackerEvent, Verdicts, Window, Worst,
+    Account, Breaches, Excerpt, Hearsay, Measured, Named, Names, Peak, Recent, Request,
+    SILENT_AFTER, Service, Spell, Stored, Sum, Tier, Tracker, TrackerEvent, Verdicts, Window,
+    Worst,
 };
 pub use load::{Load, Probe};
 pub use message::{

@@ -46,6 +46,17 @@ impl Ranges {
         self.0.drain(first + 1..last);
     }
 
+    /// Takes a number out, and says whether it had it.
+    pub fn remove(&mut self, number: u64) -> bool {
+        let has = self.contains(number);
+        if has {
+            let at = self.0.partition_point(|&(_, end)| end <= number);
+            let rest = [(self.0[at].0, number), (number + 1, self.0[at].1)];
+            self.0.splice(at..=at, rest.into_iter().filter(|(start, end)| start < end));
+        }
+        has
+    }
+
     /// The parts of `range` that it lacks, in order.
     pub fn gaps(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let mut reached = range.start;
@@ -96,6 +107,7 @@ fn it_agrees_with_a_plain_set() {
             });
             ranges.insert(added.clone());
             plain.extend(added);
+            assert_eq!(ranges.remove(asked.start + 1), plain.remove(&(asked.start + 1)));
             assert!(ranges.iter().flatten().eq(plain.iter().copied()));
             assert!(ranges.0.is_sorted_by(|a, b| a.1 < b.0));
             let lacked = Vec::from_iter(asked.clone().filter(|it| !plain.contains(it)));

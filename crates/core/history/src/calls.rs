@@ -1,10 +1,17 @@
-//! The jobs that a host's router calls. The ledger knows neither those nor the gateways, so the books keep their lives.
+//! The jobs that a host's router calls. The ledger has only the calls of tasks that it still holds, so the books keep these lives too.
 
 use serde::{Deserialize, Serialize};
 use tailbound_feed::{called, callee_of};
 use tailbound_model::JobId;
 
 use crate::Life;
+
+impl Life {
+    /// The `seconds` in which a router or gateway may carry requests to `job`. It replaces what that proxy last said.
+    pub fn of_proxy(job: JobId, seconds: std::ops::Range<u64>) -> Self {
+        Self { job: called(job), seconds }
+    }
+}
 
 /// A silent router is taken to call what it last did for so many seconds. After that only the ledger speaks for it.
 const TRUSTED_SECONDS: u64 = 300;

@@ -18,6 +18,7 @@ mod debts;
 mod doubts;
 mod draft;
 mod file;
+mod gaps;
 mod ideal;
 mod import;
 mod inbox;

@@ -3,16 +3,17 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use tailbound_feed::{
-    ALL_BATCH, Account, Excerpt, Named, Names, Recent, Spell, Stored, Sum, Tier, Window,
-    WindowQuery, called,
+    ALL_BATCH, Account, Excerpt, Named, Names, Peak, Recent, Spell, Stored, Sum, Tier, Window,
+    WindowQuery, called, callee_of,
 };
 use tailbound_model::{JobId, JobKey};
-use tailbound_sketch::Which;
+use tailbound_sketch::{Gap, Which};
 
 use crate::{
     File, Files, Manifest, Ranges, Unreadable,
     block::Reader,
     file::load,
+    gaps::{Course, NEAR_SECONDS, Record},
     manifest::Minute,
     overlap,
     rollup::{self, add},
@@ -49,8 +50,14 @@ fn bits(minute: u64, seconds: &Range<u64>) -> u64 {
     before(seconds.end) & !before(seconds.start)
 }
 
-/// The period that all of a file's cells are counted in, unless they are counted as single seconds.
-type Period = Option<(u64, Tier)>;
+/// What a file's cells are, and the minute or hour that they are counted in.
+#[derive(Clone, Copy)]
+enum Period {
+    Seconds,
+    Rollup(u64, Tier),
+    /// Seconds that came after the others were dropped.
+    Late(u64, Tier),
+}
 
 /// The files that one query reads.
 struct Reading<'a, F> {
@@ -72,31 +79,53 @@ impl<F: Files> Reading<'_, F> {
 
     fn cells(&mut self, job: JobId) -> Result<BTreeMap<(u64, Tier), Stored>, Unreadable> {
         let mut cells = BTreeMap::<(u64, Tier), Stored>::new();
+        let mut late = BTreeMap::new();
         for (period, reader) in &mut self.cells {
             for (second, more) in reader.take(job)?.unwrap_or_default().cells {
-                add(&mut cells, period.unwrap_or((second, Tier::Second)), more);
+                match *period {
+                    Period::Seconds => add(&mut cells, (second, Tier::Second), more),
+                    Period::Rollup(start, tier) => add(&mut cells, (start, tier), more),
+                    Period::Late(start, tier) => add(&mut late, ((start, tier), second), more),
+                }
             }
+        }
+        for ((rollup, second), more) in late {
+            cells.entry(rollup).or_default().add_late(second, &more);
         }
         cells.retain(|(start, tier), _| overlap(&tier.seconds(*start), &self.grid.range) > 0);
         Ok(cells)
     }
 
     /// Cells before `own_from` are another job's, from before a backup was restored.
-    fn windows(
-        &mut self,
-        (job, own_from): (JobId, u64),
-        which: Which,
-    ) -> Result<Vec<Window>, Unreadable> {
+    fn record(&mut self, (job, own_from): (JobId, u64)) -> Result<Record, Unreadable> {
         let mut cells = self.cells(job)?.split_off(&(own_from, Tier::Second));
         cells.retain(|_, cell| !(self.skips_taskless && cell.is_taskless()));
         let [holes, doubts] = rollup::holes(&mut self.holes, job)?.each_ref().map(Holes::of);
+        Ok(Record { cells, holes, doubts })
+    }
+
+    fn course(&self, record: &Record, own_from: u64) -> Course {
+        Course::of(record, self.grid.range.start.max(own_from)..self.grid.range.end)
+    }
+
+    fn windows(&mut self, job: (JobId, u64), which: Which) -> Result<Vec<Window>, Unreadable> {
+        let record = self.record(job)?;
+        Ok(self.cut(record, job.1, which))
+    }
+
+    fn cut(
+        &self,
+        Record { cells, holes, doubts }: Record,
+        own_from: u64,
+        which: Which,
+    ) -> Vec<Window> {
         let (mut cells, mut windows, mut reached) = (cells.into_iter().peekable(), Vec::new(), 0);
         loop {
             let hole = holes.next(reached.max(self.grid.range.start).max(own_from));
             let hole = hole.filter(|hole| hole.start < self.grid.range.end);
             let cell = cells.peek().map(|((start, _), _)| *start);
             let Some(first) = cell.into_iter().chain(hole.as_ref().map(|it| it.start)).min() else {
-                return Ok(windows);
+                return windows;
             };
             let mut seconds = self.grid.window_of(first);
             seconds.start = seconds.start.max(reached);
@@ -122,6 +151,55 @@ impl<F: Files> Reading<'_, F> {
             let short = unreported > 0;
             windows.push(Window::of(seconds, (all, which), (expected, known), short));
         }
+    }
+}
+
+/// The time before a period, in ever longer spans. Each is opened when a job's gap reaches back into it.
+struct Past<'a, F> {
+    manifest: &'a Manifest,
+    files: &'a F,
+    end: u64,
+    spans: Vec<Reading<'a, F>>,
+}
+
+impl<F: Files> Past<'_, F> {
+    /// The gaps in a job's `record` from the period's `reading`. Give it the jobs in order.
+    fn gaps(
+        &mut self,
+        job: (JobId, u64),
+        record: &Record,
+        reading: &Reading<F>,
+    ) -> Result<Vec<Gap>, Unreadable> {
+        let course = reading.course(record, job.1);
+        let before = if course.begins_with_gap() { self.peak(job)? } else { Peak::default() };
+        Ok(course.gaps(before, &reading.known))
+    }
+
+    /// The job's peak since just before the gap that reaches into the period.
+    fn peak(&mut self, job: (JobId, u64)) -> Result<Peak, Unreadable> {
+        const DAY: u64 = 24 * 3600;
+        const REACHES: [(u64, Tier); 6] = [
+            (NEAR_SECONDS, Tier::Second),
+            (60, Tier::Minute),
+            (600, Tier::Minute),
+            (3600, Tier::Hour),
+            (DAY, Tier::Hour),
+            (40 * DAY, Tier::Hour),
+        ];
+        let (mut peak, mut end) = (Peak::default(), self.end);
+        for (at, (seconds, tier)) in REACHES.into_iter().enumerate() {
+            let start = tier.start(end.saturating_sub(seconds));
+            if self.spans.len() == at {
+                self.spans.push(self.manifest.reading(start..end, u64::MAX, self.files)?);
+            }
+            let record = self.spans[at].record(job)?;
+            let course = self.spans[at].course(&record, job.1);
+            (peak, end) = (peak.and(course.peak()), start);
+            if !course.is_within_gap(callee_of(job.0).is_some()) {
+                break;
+            }
+        }
+        Ok(peak)
     }
 }
 
@@ -174,16 +252,18 @@ impl Manifest {
         );
         let unknown: u64 = reading.known.gaps(seconds.clone()).map(|it| it.end - it.start).sum();
         let known = 1.0 - unknown as f64 / seconds.end.saturating_sub(seconds.start).max(1) as f64;
+        let mut past = Past { manifest: self, files, end: seconds.start, spans: Vec::new() };
         let mut only = only.map(<[_]>::iter);
         while let Some(job) =
             only.as_mut().map_or_else(|| reading.next_job(), |it| it.next().copied())
         {
-            let (mut sum, mut heard) = (Sum::default(), 0);
+            let (mut sum, mut heard, record) = (Sum::default(), 0, reading.record((job, 0))?);
+            let gaps = past.gaps((job, 0), &record, &reading)?;
             let [unreported, doubted] =
-                rollup::holes(&mut reading.holes, job)?.map(|it| Holes::of(&it).within(&seconds));
+                [&record.holes, &record.doubts].map(|it| it.within(&seconds));
             let doubted = doubted.min(unreported);
             let mut expected = unreported - doubted;
-            for ((_, tier), stored) in reading.cells(job)? {
+            for ((_, tier), stored) in record.cells {
                 let has_news =
                     stored.cell().tasks > 0 || !stored.cell().series.requests().is_empty();
                 heard += if has_news { tier.length() } else { 0 };
@@ -195,7 +275,7 @@ impl Manifest {
                 (all.measured(Which::Requests) / expected.max(1) as f64).min(1.0) * known;
             excerpt.0.insert(
                 job,
-                Recent { series: all.cell().series.clone(), seconds: heard, coverage },
+                Recent { series: all.cell().series.clone(), seconds: heard, coverage, gaps },
             );
         }
         Ok(excerpt)
@@ -242,8 +322,12 @@ impl Manifest {
             batch.add(None, &cell);
         }
         account.attempts = batch.finish().attempts();
+        let mut past = Past { manifest: self, files, end: start, spans: Vec::new() };
         for (job, named) in jobs {
-            for window in reading.windows((job, named.from), Which::Requests)? {
+            let record = reading.record((job, named.from))?;
+            let mut gaps = past.gaps((job, named.from), &record, &reading)?;
+            for window in reading.cut(record, named.from, Which::Requests) {
+                let window = Window { gaps: std::mem::take(&mut gaps), ..window };
                 account.seconds.end = account.seconds.end.max(window.start + window.seconds);
                 account.services.push((job, named.clone(), window));
             }
@@ -315,8 +399,8 @@ impl Manifest {
             let serves = hour.rollup.is_some() && !hour.has_fresh();
             if hour.is_coarse || serves && grid.fits(&Tier::Hour.seconds(start)) {
                 let late = hour.minutes.values().flat_map(|it| &it.fresh).map(|it| &it.file);
-                let files = hour.rollup.iter().chain(late);
-                all.extend(files.map(|file| (Some((start, Tier::Hour)), *file)));
+                all.extend(hour.rollup.map(|file| (Period::Rollup(start, Tier::Hour), file)));
+                all.extend(late.map(|file| (Period::Late(start, Tier::Hour), *file)));
                 continue;
             }
             for (&start, minute) in
@@ -324,12 +408,13 @@ impl Manifest {
             {
                 let serves = minute.rollup.is_some() && minute.fresh.is_empty();
                 if minute.is_coarse || serves && grid.fits(&Tier::Minute.seconds(start)) {
-                    let files = minute.rollup.iter().chain(minute.fresh.iter().map(|it| &it.file));
-                    all.extend(files.map(|file| (Some((start, Tier::Minute)), *file)));
+                    let late = minute.fresh.iter().map(|it| it.file);
+                    all.extend(minute.rollup.map(|it| (Period::Rollup(start, Tier::Minute), it)));
+                    all.extend(late.map(|file| (Period::Late(start, Tier::Minute), file)));
                 } else {
                     let asked = bits(start, &grid.range);
                     let parts = minute.parts().filter(|part| part.seconds & asked != 0);
-                    all.extend(parts.map(|part| (None, part.file)));
+                    all.extend(parts.map(|part| (Period::Seconds, part.file)));
                 }
             }
         }

@@ -13,7 +13,7 @@ use crate::{
     steps::Steps,
 };
 
-/// Adds `more` to the cell under `key`. The verdicts of the first to come stand.
+/// Adds `more` to the cell under `key`.
 pub(crate) fn add<K: Ord>(cells: &mut BTreeMap<K, Stored>, key: K, more: Stored) {
     match cells.entry(key) {
         Entry::Occupied(cell) => cell.into_mut().merge(&more),
@@ -39,8 +39,7 @@ fn row(start: u64, cell: Stored) -> Row {
 
 /// The rollup that holds the minute at `start`, with that minute's fresh files in it too.
 ///
-/// It adds up again only the jobs that those files have. Where the earlier seconds have been dropped, late
-/// requests join the counts and quantiles, but change no second's verdict.
+/// It adds up again only the jobs that those files have.
 pub(crate) fn of_minute(files: &impl Files, hour: &Hour, start: u64) -> Result<Bytes, Unreadable> {
     let minute = &hour.minutes[&start];
     let (start, old) = match hour.is_coarse {
@@ -61,11 +60,16 @@ pub(crate) fn of_minute(files: &impl Files, hour: &Hour, start: u64) -> Result<B
             continue;
         }
         gather(&mut rolled, job, &mut seconds)?;
-        let (mut sum, mut whole) = (Sum::default(), BTreeMap::new());
-        seconds.iter().for_each(|(second, cell)| sum.add(Some(*second), cell));
+        let mut whole = BTreeMap::new();
         gather(&mut old, job, &mut whole)?;
-        whole.retain(|_, _| hour.is_coarse || minute.is_coarse);
-        add(&mut whole, start, sum.finish());
+        if hour.is_coarse || minute.is_coarse {
+            let rollup = whole.entry(start).or_default();
+            seconds.iter().for_each(|(second, late)| rollup.add_late(*second, late));
+        } else {
+            let mut sum = Sum::default();
+            seconds.iter().for_each(|(second, cell)| sum.add(Some(*second), cell));
+            whole = [(start, sum.finish())].into();
+        }
         block.push(job, &Row { cells: whole.into_iter().collect(), ..Row::default() });
     }
     Ok(block.finish())

@@ -193,13 +193,29 @@ impl Sealer {
         is_new
     }
 
-    /// Notes the promises that have no replica ready on a host that is heard. Call it in every second.
-    pub fn handle_unreached(&mut self, now_second: u64, jobs: impl Iterator<Item = JobId>) {
-        for job in jobs {
-            self.open.add((now_second, job), Stored::unreached());
-            self.unreached.insert((now_second, job));
-            if self.unreached.len() > MAX_CELLS {
-                self.unreached.pop_first();
+    /// Notes the promises that may have had no replica ready, each with the seconds of that. Call it before each seal.
+    /// Of those seconds it takes the ones since the last seal, which are many if the history has been held up.
+    pub fn handle_unreached(
+        &mut self,
+        now_second: u64,
+        jobs: impl Iterator<Item = (JobId, Range<u64>)>,
+    ) {
+        let next = self.progress.first.map_or(now_second, |_| self.progress.heard_until + 1);
+        let first = next.max(now_second.saturating_sub(MEMORY)).min(now_second);
+        for (job, seconds) in jobs {
+            let Range { start, end } = seconds.start.max(first)..seconds.end.min(now_second + 1);
+            // Requests take a mark back. Where there is no room for marks, the seconds stay uncovered.
+            let room = (MAX_CELLS.saturating_sub(self.open.cells.len()) as u64).max(STRIDE_SECONDS);
+            let marked = start.max(end.saturating_sub(room.min(Tier::Hour.length())));
+            if start < marked {
+                self.open.charges.add(&[job], &(start..marked), 1);
+            }
+            for second in marked..end {
+                self.open.add((second, job), Stored::unreached());
+                self.unreached.insert((second, job));
+                if self.unreached.len() > MAX_CELLS {
+                    self.unreached.pop_first();
+                }
             }
         }
     }

@@ -4,8 +4,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::overlap;
-
 /// A number for each second, kept as its changes. So a day's outage takes as little room as a second's,
 /// and a hole that has been filled takes none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,10 +55,17 @@ impl Holes {
         self.after(second).next().map(|(run, _)| run.start.max(second)..run.end)
     }
 
+    /// Its runs as far as they lie in `seconds`, each with its number of tasks.
+    pub fn runs(&self, seconds: Range<u64>) -> impl Iterator<Item = (Range<u64>, u64)> {
+        let clip = move |(run, tasks): &(Range<u64>, u64)| {
+            (run.start.max(seconds.start)..run.end.min(seconds.end), *tasks)
+        };
+        self.after(seconds.start).map(clip).take_while(|(run, _)| !run.is_empty())
+    }
+
     /// The unreported task-seconds.
     pub fn within(&self, seconds: &Range<u64>) -> u64 {
-        let runs = self.after(seconds.start).take_while(|(run, _)| run.start < seconds.end);
-        runs.map(|(run, tasks)| overlap(run, seconds).saturating_mul(*tasks))
-            .fold(0, u64::saturating_add)
+        let each = |(run, tasks): (Range<u64>, u64)| (run.end - run.start).saturating_mul(tasks);
+        self.runs(seconds.clone()).map(each).fold(0, u64::saturating_add)
     }
 }

@@ -1,6 +1,6 @@
 //! Which files make up the latency history, and the lives of the tasks that should be in it.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,7 @@ use tailbound_history::{Change, Life, Manifest};
 use tailbound_model::{HostName, JobId, TaskId};
 use tailbound_wire::Phase;
 
-use crate::{Host, HostId, Intent, Ledger, Standing, Task};
+use crate::{Host, HostId, Intent, Job, Ledger, Standing, Steady, Task};
 
 /// The cluster version that keeps the manifest.
 const VERSION: u32 = 3;
@@ -46,6 +46,14 @@ impl Ledger {
 
     /// Every host with its lives, and also a forgotten one while it has any that have not been settled.
     pub fn all_lives(&self) -> impl Iterator<Item = (&HostName, impl Iterator<Item = Life>)> {
+        self.all_lives_until(|_| None)
+    }
+
+    /// The same, where `end` gives the second from which some tasks need no longer report.
+    pub fn all_lives_until<'a>(
+        &'a self,
+        end: impl Fn(TaskId) -> Option<u64> + Copy + 'a,
+    ) -> impl Iterator<Item = (&'a HostName, impl Iterator<Item = Life>)> {
         let has_recent = |host: &Host| {
             self.latency
                 .recent
@@ -57,19 +65,25 @@ impl Ledger {
             .hosts
             .iter()
             .filter(move |host| host.standing != Standing::Forgotten || has_recent(host));
-        hosts.map(|host| (host.name(), self.lives(host)))
+        hosts.map(move |host| (host.name(), self.lives(host, end)))
     }
 
     /// The lives on `host` that may reach past [`Manifest::settled_until`]. Those on a host that was given up
     /// are among them, since its tasks may still be serving.
-    fn lives<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = Life> + 'a {
+    fn lives<'a>(
+        &'a self,
+        host: &'a Host,
+        end: impl Fn(TaskId) -> Option<u64> + 'a,
+    ) -> impl Iterator<Item = Life> + 'a {
         let live = host.tasks.values().filter(|task| self.is_measured(task));
-        let live =
-            live.map(|task| Life { job: task.job, seconds: self.life_start(task)..u64::MAX });
+        let live = live.map(move |task| Life {
+            job: task.job,
+            seconds: self.life_start(task)..end(task.id).unwrap_or(u64::MAX),
+        });
         let recent = std::iter::once(()).flat_map(|()| {
             self.latency.recent.range((host.id, TaskId(0))..=(host.id, TaskId(u64::MAX)))
         });
-        live.chain(
+        live.chain(self.router_lives(host)).chain(
             recent.filter_map(|(_, &Recent(job, start, end))| {
                 Some(Life { job, seconds: start..end? })
             }),
@@ -87,8 +101,7 @@ impl Ledger {
 
     fn life_start(&self, task: &Task) -> u64 {
         // An outage makes the cluster's own clock too late, and a step back the logged second.
-        let age = self.stamp.steady.since(task.assigned).as_millis() as u64;
-        let by_steady = self.stamp.wall.0.saturating_sub(age) / 1000;
+        let by_steady = self.second_of(task.assigned);
         match self.latency.recent.get(&(task.host, task.id)) {
             Some(&Recent(_, start, _)) if start <= self.second() + FIRST_WINDOW_SECONDS => start,
             None if !self.manifest().awaits_import() => {
@@ -98,8 +111,25 @@ impl Ledger {
         }
     }
 
-    fn second(&self) -> u64 {
+    pub(crate) fn second(&self) -> u64 {
         self.stamp.wall.0 / 1000
+    }
+
+    /// The fleet second of an earlier moment. It is too late by any time since then without a leader.
+    pub(crate) fn second_of(&self, moment: Steady) -> u64 {
+        self.stamp.wall.0.saturating_sub(self.stamp.steady.since(moment).as_millis() as u64) / 1000
+    }
+
+    /// The second in which a task that is ready became so.
+    pub fn ready_since(&self, task: &Task) -> u64 {
+        task.since_wall.map_or(self.second_of(task.since), |it| it.0 / 1000)
+    }
+
+    /// The seconds up to now in which the job may have had a promise that had begun, and no replica ready.
+    pub fn unready_seconds(&self, job: &Job) -> Range<u64> {
+        let ready = self.tasks_of(job).filter(|(task, host)| task.is_ready(host));
+        let first = if job.current.version > 1 { 0 } else { self.second_of(job.declared) };
+        first..ready.map(|(task, _)| self.ready_since(task)).min().unwrap_or(u64::MAX)
     }
 
     /// A task has come, changed or gone.

@@ -40,6 +40,7 @@ mod packed;
 mod pipeline;
 mod programs;
 mod progress;
+mod proxies;
 mod queue;
 mod quota;
 mod records;

@@ -36,6 +36,11 @@ impl Ledger {
         JobSpec { expose: expose.into(), ..job.spec().clone() }
     }
 
+    /// The jobs that have routes.
+    pub(crate) fn exposed(&self) -> impl Iterator<Item = &Job> {
+        self.routes.of_jobs.keys().filter_map(|name| self.job_named(name.as_str()))
+    }
+
     fn all_routes(&self) -> impl Iterator<Item = (&JobKey, &Route)> {
         self.routes.of_jobs.iter().flat_map(|(job, routes)| routes.iter().map(move |it| (job, it)))
     }

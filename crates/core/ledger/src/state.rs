@@ -103,6 +103,9 @@ pub struct Ledger {
     /// Oldest first.
     #[serde(default)]
     pub(crate) cell_use: Arc<[crate::CellUse]>,
+    /// The fleet seconds in which each gateway has been in service. They end at `u64::MAX` while it is.
+    #[serde(default)]
+    pub(crate) gateways: OrdMap<HostName, (u64, u64)>,
 }
 
 /// Tasks by state. The last two count from the cluster's start.

@@ -94,6 +94,8 @@ pub const ADDED: &[Added] = &[
     (4, "Manifest", "earlier_books"),
     (4, "Manifest", "has_torn_books"),
     (4, "Team", "origin"),
+    (4, "ClusterChange", "NoteGateway"),
+    (4, "Ledger", "gateways"),
 ];
 
 /// The version of this program.

@@ -202,9 +202,14 @@ impl HostName {
         self.0.ends_with(Self::GATEWAY_SUFFIX)
     }
 
+    /// The name that [`Self::of_gateway`] made it from.
+    pub fn gateway(&self) -> Option<&str> {
+        self.0.strip_suffix(Self::GATEWAY_SUFFIX)
+    }
+
     /// Words for the proxy that reports under this name.
     pub fn as_proxy(&self) -> String {
-        match self.0.strip_suffix(Self::GATEWAY_SUFFIX) {
+        match self.gateway() {
             Some(gateway) => format!("the gateway {gateway}"),
             None => format!("the router on {self}"),
         }

@@ -4,13 +4,24 @@
 
 use std::cmp::Ordering;
 
+use serde::{Deserialize, Serialize};
 use tailbound_model::{Quantile, Target};
 
 use crate::{MAX_TALLIES, Summary, Tally};
 
 /// Nothing limits the traffic of a second that nobody measured. It is taken to be at most this many times
-/// that of the seconds that had requests, which allows for a day's peak.
-const PEAK: f64 = 2.0;
+/// the period's mean, or that of the busiest second near it, whichever is more.
+const ABOVE_MEAN: f64 = 2.0;
+const ABOVE_PEAK: f64 = 1.5;
+
+/// A stretch of time in which some requests may be in no count.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gap {
+    /// How many seconds of the whole service's traffic may have gone unseen.
+    pub seconds: f64,
+    /// The requests of the busiest second near it.
+    pub peak: u64,
+}
 
 /// Some misses among some requests, held against the error budget of one quantile.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,16 +74,10 @@ pub struct Seen<'a> {
     pub failed_answers: u64,
     /// Counts among the `requests` that may be the fault of one calling host.
     pub disputed: &'a [Tally],
-    /// The length of the period.
-    pub seconds: u64,
-    /// Its seconds that had requests.
+    /// The seconds that had requests.
     pub busy_seconds: u64,
-    /// Those that had none, and in which none could have arrived.
-    pub unreachable_seconds: u64,
-    /// The share of its tasks' or proxies' time that was measured.
-    pub coverage: f64,
-    /// That time in task-seconds, if it is known.
-    pub measured: Option<f64>,
+    /// Where a task or proxy was not measured, or no request could have arrived.
+    pub gaps: &'a [Gap],
 }
 
 impl Seen<'_> {
@@ -90,20 +95,15 @@ impl Seen<'_> {
         self.requests.tallies().iter().map(less).filter(|tally| tally.judged > 0)
     }
 
-    /// Requests a second, while they came and were measured.
+    /// Requests a second, while they came.
     fn rate(&self) -> f64 {
-        let busy = (self.busy_seconds as f64).min(self.coverage * self.seconds as f64);
-        (self.requests.count() as f64 / busy.max(1.0)).max(1.0)
+        (self.requests.count() as f64 / self.busy_seconds.max(1) as f64).max(1.0)
     }
 
-    /// The most requests that are in no count, if they came at about this `rate`. Those that are counted
-    /// and `unsure` have lowered the coverage too.
-    fn unseen(&self, rate: f64, unsure: u64) -> u64 {
-        // A job may have run for only a part of the period, but then had at least one task.
-        let expected = self.measured.filter(|_| self.coverage > 0.0).map(|it| it / self.coverage);
-        let ran = expected.unwrap_or(f64::MAX).min(self.seconds as f64);
-        let unmeasured = ((1.0 - self.coverage) * ran * rate - unsure as f64).max(0.0);
-        (PEAK * (unmeasured + self.unreachable_seconds as f64 * rate)).round() as u64
+    /// The most requests that are in no count, if they came at this mean `rate`.
+    fn unseen(&self, rate: f64) -> u64 {
+        let most = |gap: &Gap| gap.seconds * (ABOVE_MEAN * rate).max(ABOVE_PEAK * gap.peak as f64);
+        self.gaps.iter().map(most).sum::<f64>().round() as u64
     }
 }
 
@@ -193,7 +193,7 @@ fn at_worst(target: Target, hosts: Seen, callers: Option<Seen>, may_count_more: 
     let counted = hosts.requests.promised(&served, hosts.unread);
     // A side that was away throughout has no rate of its own, and one TCP connection carries many requests.
     let rate = hosts.rate().max(callers.map_or(0.0, |it| it.rate()));
-    let mut unseen = hosts.unseen(rate, counted.saturating_sub(served.judged));
+    let mut unseen = hosts.unseen(rate);
     let (mut missed, mut requests) = (served.missed, counted);
     if let Some(callers) = callers {
         let called = callers.requests.tally_of_quantile(target);
@@ -205,7 +205,7 @@ fn at_worst(target: Target, hosts: Seen, callers: Option<Seen>, may_count_more: 
         missed = missed.max(called.missed.saturating_add(missed.min(hosts_alone)));
         let most = if may_count_more { counted.saturating_add(called.missed) } else { u64::MAX };
         requests = counted.max(called.judged.min(most));
-        unseen = unseen.saturating_add(callers.unseen(rate, 0)).saturating_add(callers.unread);
+        unseen = unseen.saturating_add(callers.unseen(rate)).saturating_add(callers.unread);
     }
     // A merge may have dropped the counts of a target.
     let are_dropped = hosts.requests.tallies().len() >= MAX_TALLIES;

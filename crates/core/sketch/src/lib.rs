@@ -13,7 +13,7 @@ mod routes;
 mod series;
 mod summary;
 
-pub use bounds::{Bounds, Seen, Spending};
+pub use bounds::{Bounds, Gap, Seen, Spending};
 pub use bucket::{Bucket, SCALE};
 pub use histogram::Histogram;
 pub use recorder::Recorder;

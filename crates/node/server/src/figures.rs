@@ -55,7 +55,7 @@ pub fn is_unheard(job: &Job, recent: &Excerpt) -> bool {
 /// `None` if no request of the job was counted.
 pub fn measured(job: &Job, recent: &Excerpt) -> Option<Measured> {
     let (served, called) = (recent.of(job.id), recent.of(called(job.id)));
-    let callers = (called.seconds > 0 || !job.silent_proxies().is_empty()).then(|| seen(&called));
+    let callers = (called.seconds > 0 || !called.gaps.is_empty()).then(|| seen(&called));
     let bounds = Bounds::of(seen(&served), callers, names_spans(job));
     figures(job, served, None, bounds.filter(|_| job.spec().template.promise.is_some()))
 }
@@ -71,11 +71,8 @@ fn seen(recent: &Recent) -> Seen<'_> {
         unread: recent.series.unread(),
         failed_answers: recent.series.failed_answers(),
         disputed: &[],
-        seconds: RECENT_SECONDS,
         busy_seconds: recent.seconds,
-        unreachable_seconds: 0,
-        coverage: recent.coverage,
-        measured: None,
+        gaps: &recent.gaps,
     }
 }
 
@@ -94,7 +91,7 @@ fn figures(
     source: Option<Source>,
     bounds: Option<Bounds>,
 ) -> Option<Measured> {
-    let Recent { series, seconds, coverage } = recent;
+    let Recent { series, seconds, coverage, .. } = recent;
     let (requests, promise) = (series.requests(), &job.spec().template.promise);
     let (count, failed) = (requests.count(), requests.errors());
     let source = source.unwrap_or(Source::of(series.at_port(), count)?);

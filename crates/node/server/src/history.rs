@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
+    ops::Range,
     path::Path,
     sync::{Arc, Weak},
     time::Duration,
@@ -12,9 +13,9 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rayon::iter::Either;
 use tailbound_consensus::{Consensus, Source};
-use tailbound_hierarchy::{Receipt, called};
+use tailbound_hierarchy::Receipt;
 use tailbound_historian::{Cluster, Folder, Historian};
-use tailbound_history::{Change, Draft, Life, Manifest, Sealer};
+use tailbound_history::{Change, Draft, Manifest, Sealer};
 use tailbound_ledger::{self as ledger, ClusterChange, Host, Job, Ledger, Task};
 use tailbound_model::{HostName, JobId, UnixMillis, WINDOW};
 use tailbound_planner::Tenure;
@@ -128,17 +129,18 @@ impl Cluster for Seat {
             .filter_map(|job| Some((job.id, job.name(), job.spec().template.promise.as_ref()?)));
         sealer.handle_cluster_version(ledger.cluster_version());
         sealer.handle_services(second, promises);
-        sealer.handle_unreached(
-            second,
-            services().filter(|job| is_unreached(&ledger, job, &absences)).map(|job| job.id),
-        );
-        let gateways = silent_gateways(&ledger).into_iter().map(|(name, jobs)| {
-            (name, Either::Right(jobs.into_iter().map(|job| Life { job, seconds: 0..u64::MAX })))
+        let begun =
+            services().filter(|it| it.spec().template.promise.is_some() && !it.is_starting());
+        let unreached = begun.flat_map(|job| {
+            let present = is_unreached(&ledger, job, &absences).then_some(second..u64::MAX);
+            let Range { start, end } = ledger.unready_seconds(job);
+            [present, Some(start..end.min(second))].into_iter().flatten().map(|it| (job.id, it))
         });
-        sealer.seal(
-            (now, second),
-            ledger.all_lives().map(|(name, it)| (name, Either::Left(it))).chain(gateways),
-        )
+        sealer.handle_unreached(second, unreached);
+        let gateways = ledger.gateway_lives().map(|(name, it)| (name, Either::Right(it)));
+        let relieved = replica.measurements.survey(&ledger, |it| it.relieved_replicas());
+        let hosts = ledger.all_lives_until(|task| relieved.get(&task).copied());
+        sealer.seal((now, second), hosts.map(|(name, it)| (name, Either::Left(it))).chain(gateways))
     }
 
     fn started(&self) -> BTreeMap<JobId, Vec<u64>> {
@@ -228,23 +230,10 @@ impl Replica {
     }
 }
 
-/// Their calls stay unmeasured for as long as the log calls them silent.
-fn silent_gateways(ledger: &Ledger) -> BTreeMap<&HostName, Vec<JobId>> {
-    let mut gateways = BTreeMap::<_, Vec<_>>::new();
-    for job in views::services(ledger) {
-        for name in job.silent_proxies().iter().filter(|name| name.is_gateway()) {
-            gateways.entry(name).or_default().push(called(job.id));
-        }
-    }
-    gateways
-}
-
-/// Whether the job has a promise that has begun, and no replica that is ready on a host that is heard.
+/// Whether the job has no replica that is ready on a host that is heard.
 fn is_unreached(ledger: &Ledger, job: &Job, absences: &Absences) -> bool {
     let is_heard = |host: &Host| matches!(absences.get(host.name()), None | Some(Absence::Over));
-    job.spec().template.promise.is_some()
-        && !job.is_starting()
-        && !ledger.tasks_of(job).any(|(task, host)| task.is_ready(host) && is_heard(host))
+    !ledger.tasks_of(job).any(|(task, host)| task.is_ready(host) && is_heard(host))
 }
 
 fn is_measured(task: &Task) -> bool {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tailbound_model::{Mono, Promise, Quantile};
 use tailbound_requests::{Limits, Records, RouteBook};
-use tailbound_sketch::{Bounds, Recorder, Routes, Seen, Summary};
+use tailbound_sketch::{Bounds, Gap, Recorder, Routes, Seen, Summary};
 
 use crate::{Period, Route, Tail, Verdict};
 
@@ -163,17 +163,14 @@ impl Tally {
         (0..self.overdue).for_each(|_| waiting.record_by(tightest, false, is_over));
         sum.requests.merge(&waiting.take());
         sum.unknown += self.unsure;
-        let (requests, whole) = (&sum.requests, (seconds.ceil() as u64).max(1));
+        let requests = &sum.requests;
         let seen = Seen {
             requests,
             unread: sum.unknown + if loosest > tightest { self.overdue } else { 0 },
             failed_answers: 0,
             disputed: &[],
-            seconds: whole,
             busy_seconds: sum.busy,
-            unreachable_seconds: 0,
-            coverage: 1.0 - sum.unmeasured.min(whole) as f64 / whole as f64,
-            measured: None,
+            gaps: &[Gap { seconds: (sum.unmeasured as f64).min(seconds.ceil()), peak: 0 }],
         };
         let tail = |&target: &tailbound_model::Target| Tail {
             quantile: target.quantile.share(),

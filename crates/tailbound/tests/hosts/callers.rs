@@ -60,6 +60,11 @@ async fn ready_to_count(cluster: &Cluster, url: String) -> (String, u64) {
     (url, second())
 }
 
+async fn stop(cluster: &Cluster, node: &str) {
+    cluster.signal(node, Signal::TERM).unwrap();
+    crate::support::until_dead(cluster.node(node).pid).await;
+}
+
 async fn report(cluster: &Cluster, seconds: Range<u64>) -> Option<PromiseReport> {
     let (from, to) = (Some(seconds.start as f64), Some(seconds.end as f64));
     let report =
@@ -126,6 +131,11 @@ async fn a_service_that_its_callers_cannot_reach_is_not_called_good() {
     let callers = report.callers.as_ref().unwrap();
     assert_eq!((report.kept, report.failed), (Some(false), 0), "{report:?}");
     assert_eq!((callers.requests, callers.failed), (20, refused));
+    let words = report.misses_in_words().unwrap();
+    assert!(
+        words.contains("Its routers and gateways saw") && words.contains("its hosts 0."),
+        "{words}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -210,4 +220,62 @@ async fn a_dead_gateway_is_shown_and_its_clients_misses_lie_between_the_bounds()
 
     cluster.restart("gateway-1").unwrap();
     eventually("its return", async || is_told(&cluster, "proxy_cleared", false).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_counts_the_last_requests_of_a_route_that_goes() {
+    let cluster = common::start(Config { gateways: 1, ..common::small_config(1) }).await;
+    common::submit(&cluster, &web("expose = { host = '127.0.0.1' }")).await;
+    let site = format!("http://{}/key/7", cluster.node("gateway-1").http.unwrap());
+    let (url, from) = ready_to_count(&cluster, site).await;
+    let ask = async {
+        let (client, mut answered) = (http(), 0);
+        while client.get(&url).send().await.unwrap().status() == 200 {
+            answered += 1;
+        }
+        answered
+    };
+    let (answered, _) = tokio::join!(ask, async { common::submit(&cluster, &web("")).await });
+    let to = second() + 2;
+    let report = eventually("a report", async || report(&cluster, from..to).await).await;
+    assert_eq!(report.callers.map_or(0, |it| it.requests - it.failed), answered);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_stops_keeps_its_counts_for_its_next_start() {
+    let mut cluster = common::start(Config { gateways: 1, ..common::small_config(1) }).await;
+    common::submit(&cluster, &web("expose = { host = '127.0.0.1' }")).await;
+    let site = format!("http://{}/key/7", cluster.node("gateway-1").http.unwrap());
+    let (url, from) = ready_to_count(&cluster, site).await;
+    cluster.kill("relay-1").unwrap();
+    for _ in 0..10 {
+        assert_eq!(http().get(&url).send().await.unwrap().status(), 200);
+    }
+    stop(&cluster, "gateway-1").await;
+    let to = second() + 1;
+    ["relay-1", "gateway-1"].into_iter().for_each(|node| cluster.restart(node).unwrap());
+    eventually("its counts", async || {
+        report(&cluster, from..to).await?.callers.filter(|it| it.requests == 10)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_promise_is_kept_while_a_gateway_that_has_no_clients_stops_and_returns() {
+    let mut cluster = common::start(Config { gateways: 2, ..common::small_config(1) }).await;
+    common::submit(&cluster, &web("expose = { host = '127.0.0.1' }")).await;
+    let site = format!("http://{}/key/7", cluster.node("gateway-1").http.unwrap());
+    let (url, from) = ready_to_count(&cluster, site).await;
+    let mut traffic = Traffic::start(&url);
+    traffic.goes_on().await;
+    stop(&cluster, "gateway-2").await;
+    let to = second() + 3;
+    covered(&cluster, LatencySeries::Callers, || from..to).await;
+    cluster.restart("gateway-2").unwrap();
+    let to = second() + 4;
+    eventually("a promise that was kept", async || {
+        report(&cluster, from..to).await?.kept.filter(|it| *it)
+    })
+    .await;
+    traffic.finish().await;
 }

@@ -53,6 +53,11 @@ impl Maker {
                 bundle.add((second, job), cell);
             }
         }
+        // A proxy's second comes in several windows, and a host's tasks fall silent together.
+        for cell in bundle.cells.values_mut() {
+            let each = cell.series.requests().count().div_ceil(cell.tasks.max(1));
+            cell.busiest = if cell.tasks > 1 { each } else { 0 };
+        }
         for (second, attempts) in mem::take(&mut self.attempts) {
             bundle.add((second, ALL_BATCH), Cell { attempts, ..Cell::default() });
         }

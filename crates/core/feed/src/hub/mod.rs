@@ -13,7 +13,7 @@ mod window;
 pub use breach::Breaches;
 pub use hearing::{Hearsay, SILENT_AFTER};
 pub use names::{Named, Names, Service};
-pub use stored::{Spell, Stored, Sum, Verdicts, Worst};
+pub use stored::{Peak, Spell, Stored, Sum, Verdicts, Worst};
 pub use tier::Tier;
 pub use tracker::{Measured, Request, Tracker, TrackerEvent};
 pub use window::{Account, Excerpt, Recent, Window};

@@ -8,10 +8,42 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::Quantile;
 use tailbound_sketch::{SeriesSum, Tally, Which};
 
-use crate::{Attempts, Cell};
+use crate::{Attempts, Cell, Ranges};
 
 /// Bad seconds with fewer good ones than this between them belong to one spell.
 const SPELL_GAP_SECONDS: u64 = 30;
+
+/// A rollup tells so many stretches of busy seconds apart, and so many of unreachable ones.
+const MAX_BUSY_STRETCHES: usize = 2;
+const MAX_UNREACHED_STRETCHES: usize = 64;
+
+/// The most that any one second of a stretch had of each. A gap near it may have had as much.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peak {
+    /// Requests.
+    pub requests: u64,
+    /// Those of one task or proxy.
+    pub busiest: u64,
+    /// The tasks or proxies that they were counted at, in thousandths.
+    pub measured: u64,
+}
+
+impl Peak {
+    /// That of both stretches.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            requests: self.requests.max(other.requests),
+            busiest: self.busiest.max(other.busiest),
+            measured: self.measured.max(other.measured),
+        }
+    }
+
+    fn of_second(cell: &Cell) -> Self {
+        let measured = cell.measured.saturating_add(cell.unsure());
+        let measured = measured.min(cell.tasks.saturating_mul(1000));
+        Self { requests: cell.series.requests().count(), busiest: cell.busiest(), measured }
+    }
+}
 
 /// The second of a window with the highest tail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +112,15 @@ impl Verdicts {
         self.spells.iter().map(|spell| spell.bad_seconds).fold(0, u64::saturating_add)
     }
 
+    /// Adds a bad second. One within a spell may be counted there already, unless it `is_new`.
+    fn insert(&mut self, second: Spell, is_new: bool) {
+        let mut all = std::mem::take(&mut self.spells);
+        let at = all.partition_point(|it| it.start <= second.start);
+        let is_counted = !is_new && all[..at].last().is_some_and(|it| second.start < it.end);
+        all.insert(at, Spell { bad_seconds: (!is_counted).into(), ..second });
+        self.extend(&Self { spells: all, ..Self::default() });
+    }
+
     /// Adds those of a later stretch.
     pub(super) fn extend(&mut self, later: &Self) {
         self.busy_seconds = self.busy_seconds.saturating_add(later.busy_seconds);
@@ -89,7 +130,7 @@ impl Verdicts {
         for next in &later.spells {
             match self.spells.last_mut() {
                 Some(last) if next.start.saturating_sub(last.end) < SPELL_GAP_SECONDS => {
-                    last.end = next.end;
+                    last.end = last.end.max(next.end);
                     last.bad_seconds = last.bad_seconds.saturating_add(next.bad_seconds);
                     last.requests = last.requests.saturating_add(next.requests);
                     last.missed = last.missed.saturating_add(next.missed);
@@ -124,6 +165,15 @@ pub struct Stored {
     /// Of a called job's rollup: the counts of each second's worst caller, where the others contradicted it.
     #[serde(default)]
     pub(super) disputed: Box<[Tally]>,
+    /// Only in a rollup, as are the next two. One of release 0.6 or earlier has none of them.
+    #[serde(default)]
+    peak: Peak,
+    /// Every second that had requests, and perhaps others.
+    #[serde(default)]
+    busy: Ranges,
+    /// The latest of the `unreachable` seconds, which late requests can still take back.
+    #[serde(default)]
+    unreached: Ranges,
 }
 
 impl From<Cell> for Stored {
@@ -192,7 +242,70 @@ impl Stored {
         thousandths.saturating_sub(self.doubted.saturating_mul(1000)) as f64 / 1000.0
     }
 
-    /// Adds a late arrival. Its verdicts, if it has any, stand only where there were none.
+    /// The seconds in which no request could have arrived, if it is a `rollup`, or else of its one second.
+    pub fn unreachable(&self, is_rollup: bool) -> u64 {
+        let is_disproved = !self.cell.series.requests().is_empty() || self.was_answered;
+        if is_rollup || !is_disproved { self.unreachable } else { 0 }
+    }
+
+    /// Its busiest seconds, if it is a `rollup`, or else its one second.
+    pub fn peak(&self, is_rollup: bool) -> Peak {
+        let (all, seconds) = (Peak::of_second(&self.cell), self.verdicts.busy_seconds);
+        if !is_rollup {
+            all
+        } else if self.knows_its_seconds() {
+            self.peak
+        } else {
+            let requests = all.requests.div_ceil(seconds);
+            self.peak.and(Peak { requests, busiest: requests, measured: all.measured / seconds })
+        }
+    }
+
+    fn knows_its_seconds(&self) -> bool {
+        self.busy.iter().map(|it| it.end - it.start).sum::<u64>() >= self.verdicts.busy_seconds
+    }
+
+    /// Adds what has come for one `second` of a rollup whose seconds have been dropped.
+    pub fn add_late(&mut self, second: u64, late: &Self) {
+        let (requests, alone) =
+            (late.cell.series.requests(), Verdicts::of_second(second, &late.cell));
+        let was_unreached = self.unreached.contains(second);
+        let was_idle = was_unreached || self.knows_its_seconds() && !self.busy.contains(second);
+        if late.unreachable(false) > 0 && was_idle && !was_unreached {
+            self.note_unreached(second);
+        } else if (!requests.is_empty() || late.was_answered) && self.unreached.remove(second) {
+            self.unreachable = self.unreachable.saturating_sub(1);
+        }
+        // The second's earlier requests may all have been good, and as many as any second had.
+        let others = if was_idle { 0 } else { self.peak(true).requests };
+        let breaks = |it: &Tally| {
+            let all = requests.promised(it, late.cell.series.unread()).saturating_add(others);
+            it.target.quantile.breaks_window(it.missed, all)
+        };
+        if let Some(spell) = alone.spells.first().filter(|_| requests.tallies().iter().any(breaks))
+        {
+            self.verdicts.insert(*spell, was_idle);
+        }
+        if was_idle && !requests.is_empty() {
+            self.verdicts.extend(&Verdicts { spells: Vec::new(), ..alone });
+            self.busy.insert(second..second.saturating_add(1));
+            self.busy.widen_to(MAX_BUSY_STRETCHES);
+        }
+        self.verdicts.busy_seconds = self.verdicts.busy_seconds.max(self.verdicts.bad_seconds());
+        self.peak = self.peak.and(late.peak(false));
+        self.cell.series.merge(&late.cell.series);
+        self.cell.add_counts(&late.cell);
+        late.cell.disputed().for_each(|tally| tally.add_to(&mut self.disputed));
+        self.add_counts(late);
+    }
+
+    fn note_unreached(&mut self, second: u64) {
+        self.unreachable = self.unreachable.saturating_add(1);
+        self.unreached.insert(second..second.saturating_add(1));
+        self.unreached.shrink_to(MAX_UNREACHED_STRETCHES);
+    }
+
+    /// Adds more of the same second.
     pub fn merge(&mut self, other: &Self) {
         if self.verdicts.busy_seconds == 0 {
             self.verdicts.clone_from(&other.verdicts);
@@ -225,16 +338,27 @@ impl Sum {
         self.series.add(&stored.cell.series);
         self.rest.cell.add_counts(&stored.cell);
         self.rest.add_counts(stored);
-        if second.is_some() {
-            stored.cell.disputed().for_each(|tally| tally.add_to(&mut self.rest.disputed));
+        let rest = &mut self.rest;
+        rest.peak = rest.peak.and(stored.peak(second.is_none()));
+        if let Some(second) = second {
+            stored.cell.disputed().for_each(|tally| tally.add_to(&mut rest.disputed));
+            if stored.unreachable(false) > 0 {
+                rest.note_unreached(second);
+            } else if !stored.cell.series.requests().is_empty() {
+                rest.busy.insert(second..second.saturating_add(1));
+            }
+            rest.verdicts.extend(&Verdicts::of_second(second, &stored.cell));
+        } else {
+            rest.unreachable = rest.unreachable.saturating_add(stored.unreachable);
+            stored.unreached.iter().for_each(|seconds| rest.unreached.insert(seconds));
+            rest.unreached.shrink_to(MAX_UNREACHED_STRETCHES);
+            stored.busy.iter().for_each(|seconds| rest.busy.insert(seconds));
+            if !stored.knows_its_seconds() {
+                rest.busy.insert(0..u64::MAX);
+            }
+            rest.verdicts.extend(&stored.verdicts);
         }
-        if second.is_none() || stored.cell.series.requests().is_empty() && !stored.was_answered {
-            self.rest.unreachable = self.rest.unreachable.saturating_add(stored.unreachable);
-        }
-        match second {
-            Some(second) => self.rest.verdicts.extend(&Verdicts::of_second(second, &stored.cell)),
-            None => self.rest.verdicts.extend(&stored.verdicts),
-        }
+        rest.busy.widen_to(MAX_BUSY_STRETCHES);
     }
 
     /// The cell that holds them all.

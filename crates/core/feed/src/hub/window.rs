@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::JobId;
-use tailbound_sketch::{Series, Summary, Tally, Which};
+use tailbound_sketch::{Gap, Seen, Series, Summary, Tally, Which};
 
 use super::{Named, Stored, Verdicts};
 use crate::Attempts;
@@ -40,9 +40,24 @@ pub struct Window {
     /// Of a called job: the failed requests that a replica is known to have answered.
     #[serde(default)]
     pub failed_answers: u64,
+    /// Only in an [`Account`]: where requests may be in no count.
+    #[serde(default)]
+    pub gaps: Vec<Gap>,
 }
 
 impl Window {
+    /// What bounds its misses, if it is from an [`Account`].
+    pub fn seen(&self) -> Seen<'_> {
+        Seen {
+            requests: &self.sketch,
+            unread: self.unread,
+            failed_answers: self.failed_answers,
+            disputed: &self.disputed,
+            busy_seconds: self.verdicts.busy_seconds,
+            gaps: &self.gaps,
+        }
+    }
+
     /// The window that holds `all`. So many task-seconds are `expected` in it, and that is known for the `seen`
     /// share of its seconds.
     pub fn of(
@@ -73,6 +88,7 @@ impl Window {
             short,
             refused: cell.series.refused(),
             failed_answers: cell.series.failed_answers(),
+            gaps: Vec::new(),
         }
     }
 }
@@ -102,6 +118,8 @@ pub struct Recent {
     pub seconds: u64,
     /// The share of its task-seconds whose requests were measured.
     pub coverage: f64,
+    /// Where requests may be in no count.
+    pub gaps: Vec<Gap>,
 }
 
 impl Excerpt {

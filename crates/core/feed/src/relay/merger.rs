@@ -35,13 +35,13 @@ struct Gathered {
 
 impl Gathered {
     fn add(&mut self, other: &Cell) {
+        self.cell.merge_all_but_series(other);
         let series = self.series.get_or_insert_with(|| {
             let mut series = Box::<SeriesSum>::default();
             series.add(&mem::take(&mut self.cell.series));
             series
         });
         series.add(&other.series);
-        self.cell.merge_all_but_series(other);
     }
 
     fn finish(self) -> Cell {

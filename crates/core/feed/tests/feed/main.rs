@@ -2,6 +2,7 @@
 
 mod ages;
 mod assignments;
+mod bounds;
 mod coverage;
 mod damage;
 mod fleet;

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod clocks;
+mod late;
 mod owing;
 
 use std::{ops::Range, time::Duration};
@@ -357,7 +358,7 @@ fn a_second_is_unreachable_unless_it_had_requests_or_its_callers_were_answered()
     let mut router = Outbox::new(Incarnation(2), 1 << 20);
     for (running, is_answered) in [(1, false), (0, true), (0, false), (0, false), (1, false)] {
         lone.hosts.iter_mut().for_each(|host| host.running = running);
-        lone.sealer.handle_unreached(lone.second, [JOB].into_iter());
+        lone.sealer.handle_unreached(lone.second, [(JOB, lone.second..u64::MAX)].into_iter());
         let mut calls = delta(&lone.hosts[0].name, lone.second);
         let cell = Cell { series: requests(is_answered.into(), 3), ..Cell::default() };
         calls.cells.insert((lone.second, called(JOB)), cell);

@@ -96,6 +96,8 @@ pub enum ClusterChange {
     Latency(tailbound_history::Change),
     /// Adds the latest seconds to the record of how busy the hosts were.
     NoteUse(Box<crate::CellUse>),
+    /// A gateway has come into service, or else has stopped in good order after its clients had left it.
+    NoteGateway(tailbound_model::HostName, bool),
 }
 
 /// The job and the tasks that a change names by id.
@@ -144,12 +146,18 @@ impl Ledger {
                 self.note_cell_use(**used);
                 Ok(())
             }
+            Change::Cluster(ClusterChange::NoteGateway(name, is_serving)) => {
+                self.note_gateway(name, *is_serving);
+                Ok(())
+            }
             Change::Team(change) => Ok(self.change_team(change)?),
             Change::Access(change) => {
                 if let AccessChange::MakeJoinToken(expires) = change {
                     receipt.join_token = Some((self.version, *expires));
                 }
-                Ok(self.apply_access(change)?)
+                self.apply_access(change)?;
+                self.end_revoked_gateways();
+                Ok(())
             }
         }
     }

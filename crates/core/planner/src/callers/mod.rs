@@ -5,6 +5,7 @@
 
 mod dilution;
 mod proxies;
+mod relief;
 mod unanswered;
 mod verdict;
 
@@ -107,6 +108,10 @@ fn add<K: Copy + Eq + Hash>(
 }
 
 impl CallReports {
+    pub(crate) fn index(&mut self, ledger: &tailbound_ledger::Ledger) {
+        self.proxies.index(ledger);
+    }
+
     pub(crate) fn prune(&mut self, now: Mono) {
         let is_live =
             |all: &[Arc<Period>]| all.iter().any(|it| now.since(it.last) <= verdict::JUDGED);

@@ -1,13 +1,14 @@
-//! Which routers and gateways carry each job's requests, and which of them have fallen silent.
+//! Which of a job's routers and gateways have fallen silent.
 //!
-//! A proxy that is dead, paused or cut off reports no miss, and its clients reach no host.
+//! A proxy that is dead, paused or cut off reports no miss, and its clients reach no host. The ledger says
+//! which proxies a job has, so a server that has never heard one misses it too.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tailbound_ledger::{Job, Standing};
+use tailbound_ledger::{ClusterChange, Host, HostId, Job, Ledger, Task};
 use tailbound_model::{HostName, JobId, Mono};
 use tailbound_sketch::{Bounds, Spending};
-use tailbound_wire::CallReport;
+use tailbound_wire::{CallReport, Phase};
 
 use super::quantiles;
 use crate::Survey;
@@ -16,96 +17,135 @@ use crate::Survey;
 const SILENT: Duration = Duration::from_millis(2500);
 /// It has missed one.
 const LATE: Duration = Duration::from_millis(1300);
-/// By then a load balancer has sent a silent gateway's clients to the others, or it was retired.
-const REPLACED: Duration = Duration::from_secs(300);
+/// The cluster version that logs gateways.
+const VERSION: u32 = 4;
 
-/// Only ever looked up, so the order of its maps cannot reach a decision.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Proxies {
-    /// When each was last heard, and its jobs then.
-    heard: imbl::HashMap<HostName, (Mono, Arc<[JobId]>)>,
-    of_job: imbl::HashMap<JobId, imbl::OrdSet<HostName>>,
+    /// When each router was last heard. This and `callers` are only ever looked up, so their order cannot reach a decision.
+    routers: imbl::HashMap<HostName, Mono>,
+    /// The same for each gateway, and whether it then said that it was leaving.
+    gateways: imbl::OrdMap<HostName, (Mono, bool)>,
+    /// An index of the ledger: the hosts of each job that calls a service.
+    callers: imbl::HashMap<JobId, Vec<Arc<BTreeSet<HostId>>>>,
 }
 
 impl Proxies {
     pub(super) fn observe(&mut self, report: &CallReport, at: Mono) {
-        for (name, jobs) in &report.proxies {
-            match self.heard.get_mut(name) {
-                Some((last, known)) if **known == **jobs || at < *last => *last = at.max(*last),
-                _ => {
-                    self.forget(name);
-                    self.heard.insert(name.clone(), (at, jobs[..].into()));
-                    for job in jobs {
-                        self.of_job.entry(*job).or_default().insert(name.clone());
-                    }
-                }
+        for name in report.proxies.keys() {
+            if !name.is_gateway() {
+                let last = self.routers.entry(name.clone()).or_default();
+                *last = at.max(*last);
+            } else if self.gateways.get(name).is_none_or(|(last, _)| *last <= at) {
+                self.gateways.insert(name.clone(), (at, report.leaving.contains(name)));
             }
         }
     }
 
-    fn forget(&mut self, name: &HostName) {
-        let Some((_, jobs)) = self.heard.remove(name) else { return };
-        for job in jobs.iter() {
-            let rest = self.of_job.remove(job).map(|names| names.without(name));
-            self.of_job.extend(rest.filter(|it| !it.is_empty()).map(|it| (*job, it)));
+    pub(super) fn index(&mut self, ledger: &Ledger) {
+        self.callers.clear();
+        for caller in ledger.jobs_after("").filter(|it| !it.live.is_empty()) {
+            let mut hosts: Option<Arc<BTreeSet<_>>> = None;
+            for name in &caller.spec().template.calling.calls {
+                let Some(job) = ledger.job_named(caller.name().resolve(name).as_str()) else {
+                    continue;
+                };
+                let all = || Arc::new(caller.live.values().copied().collect());
+                self.callers.entry(job.id).or_default().push(hosts.get_or_insert_with(all).clone());
+            }
         }
     }
 
-    /// The log remembers those that are still missed.
+    /// A router that it does not list is as silent as one that it lists from long ago.
     pub(super) fn prune(&mut self, now: Mono) {
-        let gone = self.heard.iter().filter(|(_, (last, _))| now.since(*last) > REPLACED);
-        Vec::from_iter(gone.map(|(name, _)| name.clone())).iter().for_each(|it| self.forget(it));
+        self.routers.retain(|_, last| now.since(*last) <= SILENT);
+    }
+
+    fn heard(&self, name: &HostName) -> Mono {
+        let gateway = || self.gateways.get(name).map(|(last, _)| last);
+        self.routers.get(name).or_else(gateway).copied().unwrap_or_default()
     }
 }
 
 impl<'a> Survey<'a> {
-    /// The job's proxies, each with when this server last heard it. One that the log calls silent stays
-    /// so until it is heard.
-    fn proxies(&self, job: &'a Job) -> impl Iterator<Item = (&'a HostName, Option<Mono>)> {
-        let Proxies { heard, of_job } = &self.fleet.reports.proxies;
-        let known = of_job.get(&job.id).into_iter().flatten();
-        let logged = job.silent_proxies().iter().filter(|name| !heard.contains_key(*name));
-        known.chain(logged).map(|name| (name, heard.get(name).map(|it| it.0)))
+    fn is_unheard(&self, proxy: &HostName, time: Duration) -> bool {
+        let last = self.fleet.reports.proxies.heard(proxy);
+        last == Mono(0) || self.now.since(last) > time
+    }
+
+    /// What the log lacks of the gateways that have come into service or left it. Clients that have no other gateway
+    /// may come back, so the last one does not leave.
+    pub fn gateway_news(&self) -> Option<ClusterChange> {
+        let heard = &self.fleet.reports.proxies.gateways;
+        let serves = |name: &HostName| !self.is_unheard(name, SILENT) && !heard[name].1;
+        let is_news = |(name, (_, is_leaving)): &(&HostName, &(Mono, bool))| match self
+            .ledger
+            .is_in_service(name)
+        {
+            None => !is_leaving,
+            Some(true) => *is_leaving && self.ledger.gateways().any(serves),
+            Some(false) => serves(name) && !self.ledger.is_revoked(name),
+        };
+        let news = heard.iter().find(is_news).filter(|_| self.ledger.cluster_version() >= VERSION);
+        news.map(|(name, (_, is_leaving))| ClusterChange::NoteGateway(name.clone(), !is_leaving))
+    }
+
+    /// Those in service, and those that the log does not have yet, unless they have left.
+    fn gateways(&self, job: &'a Job) -> BTreeSet<&'a HostName> {
+        if self.ledger.routes_of(job.name()).is_empty() {
+            return BTreeSet::new();
+        }
+        let silent = job.silent_proxies().iter().filter(|name| name.is_gateway());
+        let heard = &self.fleet.reports.proxies.gateways;
+        let known =
+            heard.keys().chain(silent).filter(|name| heard.get(*name).is_none_or(|it| !it.1));
+        let unlogged = known.filter(|name| self.ledger.is_in_service(name).is_none());
+        self.ledger.gateways().chain(unlogged).collect()
+    }
+
+    /// The hosts that have lately had a task that calls the job. Some may come twice.
+    fn routers(&self, job: &Job) -> impl Iterator<Item = &'a Host> {
+        let callers = self.fleet.reports.proxies.callers.get(&job.id).into_iter().flatten();
+        let known = callers.flat_map(|it| it.iter()).filter(|id| id.0 < self.ledger.host_slots());
+        known.map(|id| self.ledger.host(*id)).filter(|host| host.has_router())
+    }
+
+    pub(super) fn has_proxies(&self, job: &'a Job) -> bool {
+        !self.gateways(job).is_empty() || self.routers(job).next().is_some()
     }
 
     /// Those that should be carrying its requests, and have not been heard for this `time`.
-    fn unheard_proxies(&self, job: &'a Job, time: Duration) -> Vec<(&'a HostName, Option<Mono>)> {
-        let is_over = |last: Option<Mono>, time| last.is_none_or(|it| self.now.since(it) > time);
-        let has_gateway = || self.proxies(job).any(|it| it.0.is_gateway() && !is_over(it.1, time));
-        let is_expected = |name: &HostName, last| match name.is_gateway() {
-            true if is_over(last, REPLACED) && has_gateway() => false,
-            true => !job.spec().expose.is_empty(),
-            false => self.has_caller(name, job),
-        };
-        let unheard = self.proxies(job).filter(|(_, last)| !job.stopped && is_over(*last, time));
-        let mut unheard = Vec::from_iter(unheard.filter(|(name, last)| is_expected(name, *last)));
-        unheard.sort_unstable();
-        unheard
+    fn unheard_proxies(&self, job: &'a Job, time: Duration) -> Vec<&'a HostName> {
+        let gateways = self.gateways(job).into_iter().filter(|name| self.is_unheard(name, time));
+        let routers = self.routers(job).filter(|host| self.is_unheard(host.name(), time));
+        let routers = routers.filter(|host| self.has_caller(host, job)).map(Host::name);
+        Vec::from_iter(BTreeSet::from_iter(gateways.chain(routers).filter(|_| !job.stopped)))
     }
 
-    fn has_caller(&self, host: &HostName, job: &Job) -> bool {
-        let host = self.ledger.host_named(host.as_str()).filter(|it| it.standing != Standing::Lost);
-        let tasks = host.into_iter().flat_map(|host| host.tasks.values());
-        let mut callers = tasks.filter_map(|task| self.ledger.job(task.job));
-        callers.any(|caller| {
-            let mut calls = caller.spec().template.calling.calls.iter();
-            calls.any(|callee| caller.name().resolve(callee) == *job.name())
-        })
+    /// Whether the host has a task that calls the job, and its router has had the time to say so.
+    fn has_caller(&self, host: &Host, job: &Job) -> bool {
+        let is_logged = job.silent_proxies().contains(host.name());
+        let is_due = |task: &Task| {
+            matches!(task.phase, Some(Phase::Running { .. }))
+                && self.since(task.since.max(job.declared)) > SILENT
+        };
+        let tasks = host.tasks.values().filter(|task| is_logged || is_due(task));
+        tasks.filter_map(|task| self.ledger.job(task.job)).any(|caller| caller.calls(job))
     }
 
     /// The routers and gateways that should be carrying the job's requests, and are silent.
     pub fn silent_proxies(&self, job: &'a Job) -> Vec<&'a HostName> {
-        self.unheard_proxies(job, SILENT).into_iter().map(|(name, _)| name).collect()
+        self.unheard_proxies(job, SILENT)
     }
 
     /// The same, less those whose silence may be this server's own deafness.
     pub(crate) fn proxies_to_log(&self, job: &'a Job) -> Vec<HostName> {
-        let is_own =
-            |last: Mono| self.fleet.newest > last && self.now.since(self.fleet.deaf_until) > SILENT;
-        let silent = self.unheard_proxies(job, SILENT).into_iter();
-        let sure = silent
-            .filter(|(name, last)| job.silent_proxies().contains(name) || last.is_some_and(is_own));
-        sure.map(|(name, _)| name.clone()).collect()
+        let is_own = |name| {
+            self.fleet.newest > self.fleet.reports.proxies.heard(name)
+                && self.now.since(self.fleet.deaf_until) > SILENT
+        };
+        let silent = self.silent_proxies(job).into_iter();
+        silent.filter(|name| job.silent_proxies().contains(name) || is_own(name)).cloned().collect()
     }
 
     /// Whether one of them is silent, or soon may be.
@@ -118,7 +158,9 @@ impl<'a> Survey<'a> {
     pub(crate) fn proxy_silence(&self, job: &'a Job) -> Option<(String, bool)> {
         let silent = self.silent_proxies(job);
         let named = silent.iter().find(|it| it.is_gateway()).or(silent.first())?;
-        let (all, unheard) = (self.proxies(job).count() as u64, silent.len() as u64);
+        let routers = BTreeSet::from_iter(self.routers(job).map(|host| host.id));
+        let (all, unheard) =
+            ((self.gateways(job).len() + routers.len()) as u64, silent.len() as u64);
         let could_break = |(_, quantile)| {
             let heard = Spending { quantile, missed: 0, requests: all - unheard };
             let unknown = Spending { quantile, missed: unheard, requests: unheard };
@@ -126,6 +168,9 @@ impl<'a> Survey<'a> {
         };
         let others = if unheard > 1 { format!(", as are {} more", unheard - 1) } else { "".into() };
         let said = format!("{} is silent{others}, so its clients may be failing", named.as_proxy());
+        let cure =
+            |name| format!(" (if it is gone for good, run `tailbound revoke gateway {name}`)");
+        let said = said + &named.gateway().map(cure).unwrap_or_default();
         Some((said, named.is_gateway() || quantiles(job).any(could_break)))
     }
 }

@@ -154,6 +154,7 @@ impl Fleet {
     /// at every committed task, so call it every few seconds.
     pub fn resolve_calls(&mut self, ledger: &Ledger, now: Mono) {
         self.calls.resolve(ledger, now);
+        self.reports.index(ledger);
     }
 
     /// Drops the digests of hosts that were forgotten. It looks at every host, so call it rarely.

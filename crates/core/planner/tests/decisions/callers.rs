@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tailbound_ledger::{AccessChange, Change, HostChange};
 use tailbound_model::{HostName, PromiseState, TaskId, cluster_version::LATEST};
 use tailbound_planner::{Request, Silences};
 use tailbound_wire::{Absence, CallCounts, CallReport, CallStats, Caller, CallerId, Reach};
@@ -280,12 +281,27 @@ fn calls_that_a_spans_name_leaves_out_do_not_prove_a_version_that_hangs() {
     }
 }
 
+/// As a leader does.
+fn hear(world: &mut World, report: CallReport) {
+    world.fleet.observe_calls(&report, world.now);
+    world.fleet.resolve_calls(&world.ledger, world.now);
+    while let Some(news) = world.survey().gateway_news() {
+        world.commit(Change::Cluster(news));
+    }
+}
+
+/// The jobs for which the history expects each gateway from now on.
+fn expected(world: &World) -> Vec<usize> {
+    let each = world.ledger.gateway_lives().map(|(_, lives)| lives);
+    each.map(|lives| lives.filter(|it| it.seconds.end == u64::MAX).count()).collect()
+}
+
 /// For `seconds`, only these proxies report. Returns the state and its reason.
 fn heard_from(world: &mut World, seconds: u32, proxies: &[&HostName]) -> (PromiseState, String) {
     for _ in 0..seconds {
         let jobs = vec![world.job("web").id];
         let proxies = proxies.iter().map(|&name| (name.clone(), jobs.clone())).collect();
-        world.fleet.observe_calls(&CallReport { proxies, ..CallReport::default() }, world.now);
+        hear(world, CallReport { proxies, ..CallReport::default() });
         world.run(1);
     }
     let assessment = world.survey().assess(world.job("web"));
@@ -301,7 +317,7 @@ fn exposed(version: u32) -> (World, [HostName; 2]) {
 }
 
 #[test]
-fn a_silent_gateway_puts_a_promise_at_risk_until_it_is_heard_or_replaced() {
+fn a_silent_gateway_puts_a_promise_at_risk_until_it_is_heard_or_revoked() {
     let (mut world, [one, two]) = exposed(LATEST);
     let world = &mut world;
     assert_eq!(heard_from(world, 5, &[&one, &two]).0, PromiseState::Holding);
@@ -316,8 +332,74 @@ fn a_silent_gateway_puts_a_promise_at_risk_until_it_is_heard_or_replaced() {
     // A server that has never heard them goes by the log.
     world.fleet = Default::default();
     assert_eq!(heard_from(world, 20, &[]).0, PromiseState::AtRisk);
+    let (state, reason) = heard_from(world, 310, &[&two]);
+    assert!(state == PromiseState::AtRisk && reason.contains("`tailbound revoke gateway one`"));
+    world.commit(Change::Access(AccessChange::RevokeNode("gateway/one".into())));
     assert_eq!(heard_from(world, 2, &[&two]).0, PromiseState::Holding);
-    assert_eq!(world.job("web").silent_proxies(), []);
+    assert_eq!((world.job("web").silent_proxies(), expected(world)), (&[][..], vec![0, 1]));
+}
+
+#[test]
+fn a_gateway_that_died_unnoticed_is_missed_by_a_new_server_and_by_a_new_job() {
+    let (mut world, [one, two]) = exposed(LATEST);
+    let world = &mut world;
+    heard_from(world, 1, &[&one, &two]);
+    world.fleet = Default::default();
+    heard_from(world, 2, &[&two]);
+    world.accept(
+        "new web; promise = 'p99 under 25 ms at 100 rps'; expose = { host = 'new.example' }",
+    );
+    assert_eq!(heard_from(world, 60, &[&two]).0, PromiseState::AtRisk);
+    for job in ["web", "new"] {
+        assert_eq!(world.job(job).silent_proxies(), std::slice::from_ref(&one));
+    }
+    assert_eq!(expected(world), [2, 2]);
+}
+
+#[test]
+fn a_gateway_that_its_clients_have_left_is_not_missed_unless_it_was_the_last() {
+    let (mut world, [one, two]) = exposed(LATEST);
+    let world = &mut world;
+    let leave = |world: &mut World, name: &HostName| {
+        let (proxies, leaving) = ([(name.clone(), Vec::new())].into(), [name.clone()].into());
+        hear(world, CallReport { proxies, leaving, ..CallReport::default() });
+    };
+    heard_from(world, 5, &[&one, &two]);
+    leave(world, &one);
+    assert_eq!(
+        (heard_from(world, 9, &[&two]).0, expected(world)),
+        (PromiseState::Holding, vec![0, 1])
+    );
+    leave(world, &two);
+    assert_eq!((heard_from(world, 9, &[]).0, expected(world)), (PromiseState::AtRisk, vec![0, 1]));
+    assert_eq!(
+        (heard_from(world, 9, &[&one]).0, expected(world)),
+        (PromiseState::Holding, vec![1, 0])
+    );
+}
+
+#[test]
+fn a_lost_replica_need_not_report_once_it_is_replaced_and_proxies_carry_every_request() {
+    let (mut world, [one, _]) = exposed(LATEST);
+    let world = &mut world;
+    let relieved = |world: &mut World, requests| {
+        for _ in 0..4 {
+            let counts = CallCounts { requests, ..CallCounts::default() };
+            let stats = Caller { id: CallerId(0), reach: Reach::Reached, counts }.into();
+            let services = [(world.job("web").id, stats)].into();
+            hear(world, CallReport { services, ..CallReport::default() });
+            heard_from(world, 1, &[&one]);
+        }
+        Vec::from_iter(world.survey().relieved_replicas().into_keys())
+    };
+    world.register(7, 8.0, 1);
+    let (lost, all) = (world.tasks("web").remove(0), 3 * u64::from(HEALTHY.requests));
+    world.silent.insert(world.ledger.host(lost.host).name().to_string());
+    assert_eq!(relieved(world, all), []);
+    world.run(60);
+    assert_eq!([all, all / 3].map(|it| relieved(world, it)), [vec![lost.id], vec![]]);
+    let ended = world.ledger.all_lives_until(|task| (task == lost.id).then_some(1));
+    assert_eq!(ended.flat_map(|it| it.1).filter(|life| life.seconds.end == u64::MAX).count(), 3);
 }
 
 #[test]
@@ -330,15 +412,26 @@ fn a_silent_gateway_is_shown_but_not_logged_while_older_servers_remain() {
 
 #[test]
 fn a_silent_router_matters_while_its_host_has_a_caller_and_by_its_share() {
-    let world = &mut serving();
-    world.accept("front idle; calls = ['web']");
-    world.run(5);
-    let router: HostName = world.ready("front")[0].parse().unwrap();
-    assert_eq!(heard_from(world, 2, &[&router]).0, PromiseState::Holding);
-    assert_eq!(heard_from(world, 3, &[]).0, PromiseState::AtRisk);
+    let world = &mut World::new(100, 8.0);
+    for host in Vec::from_iter(world.ledger.hosts_after("").map(|it| (*it.hello).clone())) {
+        let (router_port, incarnation) = (1, tailbound_model::Incarnation(host.incarnation.0 + 1));
+        let hello = tailbound_wire::Hello { router_port, incarnation, ..host };
+        world.commit(Change::Host(HostChange::Register(hello)));
+    }
+    world.run(2);
+    world.programs.insert("web", HEALTHY);
+    world.accept(WEB);
+    world.run(60);
+    world.accept("front idle; calls = ['web']; every_host = true");
+    let all = Vec::from_iter(world.ledger.hosts_after("").map(|it| it.name().clone()));
+    let router = &all[0];
+    assert_eq!(heard_from(world, 9, &Vec::from_iter(&all)).0, PromiseState::Holding);
+    // A server that has never heard a router misses it too.
+    world.fleet = Default::default();
+    assert_eq!(heard_from(world, 30, &Vec::from_iter(&all[2..])).0, PromiseState::AtRisk);
+    assert_eq!(world.job("web").silent_proxies(), &all[..2]);
 
-    let others = Vec::from_iter((0..99).map(|n| format!("other-{n}").parse().unwrap()));
-    let (state, reason) = heard_from(world, 1, &Vec::from_iter(&others));
+    let (state, reason) = heard_from(world, 1, &Vec::from_iter(&all[1..]));
     assert_eq!(state, PromiseState::Holding);
     assert!(reason.contains(&format!("the router on {router} is silent")), "{reason}");
 

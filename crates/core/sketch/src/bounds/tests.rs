@@ -18,18 +18,9 @@ fn requests(good: u64, late: u64, failed: u64) -> Summary {
 
 /// One task, which was not measured for a `gap` of its `seconds`.
 fn seen(requests: &Summary, seconds: u64, gap: u64) -> Seen<'_> {
-    let measured = seconds - gap;
-    Seen {
-        requests,
-        unread: 0,
-        failed_answers: 0,
-        disputed: &[],
-        seconds,
-        busy_seconds: measured,
-        unreachable_seconds: 0,
-        coverage: measured as f64 / seconds as f64,
-        measured: Some(measured as f64),
-    }
+    let gaps = vec![Gap { seconds: gap as f64, peak: 0 }].leak();
+    let busy_seconds = seconds - gap;
+    Seen { requests, unread: 0, failed_answers: 0, disputed: &[], busy_seconds, gaps }
 }
 
 fn kept(hosts: Seen, callers: Option<Seen>) -> Option<bool> {
@@ -50,7 +41,6 @@ fn a_gap_of_seconds_leaves_a_minute_unknown_and_a_month_kept() {
         let (whole, gap) = (seen(&all, seconds - 7, 0), seen(&all, seconds, 7));
         assert_eq!(kept(gap, None), verdict);
         assert_eq!(kept(whole, Some(gap)), verdict);
-        assert_eq!(kept(Seen { unreachable_seconds: 7, ..whole }, None), verdict);
     }
     assert_eq!(kept(seen(&requests(500, 100, 0), 60, 7), None), Some(false));
 }
@@ -64,10 +54,13 @@ fn a_side_that_was_away_throughout_may_have_had_as_many_requests_as_the_other() 
 }
 
 #[test]
-fn a_gap_is_as_long_in_a_months_report_of_a_job_that_ran_for_an_hour() {
-    let all = requests(100 * 3599, 0, 0);
-    let hour = Seen { seconds: MONTH, ..seen(&all, 3600, 1) };
-    assert_eq!(Bounds::of(hour, None, false).map(|it| (it.least, it.most)), Some((0, 200)));
+fn a_gap_has_twice_the_mean_traffic_or_half_as_much_again_as_the_busiest_second_near_it() {
+    let all = requests(100 * 3597, 0, 0);
+    let most = |peak| {
+        let gaps = &[Gap { seconds: 3.0, peak }];
+        Bounds::of(Seen { gaps, ..seen(&all, 3600, 3) }, None, false).unwrap().most
+    };
+    assert_eq!([0, 130, 900].map(most), [600, 600, 4050]);
 }
 
 #[test]

@@ -14,6 +14,8 @@ use crate::history::Time;
 const ALLOWED_SHARE: f64 = 0.01;
 /// An unseen second may count for twice the usual rate, and a tenth more, since a report and its windows round apart.
 const PEAK: f64 = 2.2;
+/// Or else for so many times the busiest second.
+const ABOVE_BUSIEST: f64 = 1.5;
 
 pub fn check(facts: &Facts, finding: &mut Finding) {
     let (mut reports, mut breaches) = (facts.answers("/v1/report"), 0);
@@ -49,7 +51,8 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
         let (measured, unread) = (reported.min(windows.len() as f64 - unmeasured), sum("/unread"));
         let gap = unreachable as f64 + length - measured;
         let rate = requests as f64 / measured.min(busy as f64).max(1.0);
-        let ceiling = (PEAK * gap * rate).ceil() as u64 + unread;
+        let busiest = windows.iter().map(|it| number(&it["count"])).fold(0.0, f64::max);
+        let ceiling = (gap * (PEAK * rate).max(ABOVE_BUSIEST * busiest)).ceil() as u64 + unread;
         let is_whole = unreachable == 0 && promise["coverage"] == 1.0 && promise["unread"] == 0;
         if most < missed
             || (lost as f64) < (unseen / busy.max(1) as f64).floor()
@@ -80,7 +83,11 @@ pub fn check(facts: &Facts, finding: &mut Finding) {
             }
         }
     }
-    finding.evidence = format!("{} reports, which had to list {breaches} breaches", reports.len());
+    let unknown = reports.iter().filter(|(.., it)| it["promises"][0]["kept"].is_null()).count();
+    finding.evidence = format!(
+        "{} reports, which had to list {breaches} breaches; {unknown} had no verdict",
+        reports.len()
+    );
 }
 
 /// There is none if it turns on the requests that may have been `lost` in unreachable or unmeasured seconds.

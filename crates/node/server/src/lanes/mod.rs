@@ -3,6 +3,7 @@
 mod admission;
 mod batch;
 mod cell_use;
+mod gateways;
 mod prepare;
 mod reconciler;
 mod submission;
@@ -46,6 +47,7 @@ pub fn spawn(
     parts.spawn_blocking(|| run_giving_way(feeder));
     parts.spawn_blocking(|| run_giving_way(batch));
     parts.spawn(cell_use::run(replica.clone()));
+    parts.spawn(gateways::run(replica.clone()));
     parts.spawn(upgrade::run(replica.clone()));
 }
 

@@ -18,7 +18,7 @@ use tailbound_history::Manifest;
 use tailbound_ledger::{Job, Ledger, Refusal};
 use tailbound_model::JobKey;
 use tailbound_planner::names_spans;
-use tailbound_sketch::{Bounds, Seen, Spending, Tally};
+use tailbound_sketch::{Bounds, Gap, Spending, Tally};
 
 use super::{
     causes,
@@ -55,6 +55,7 @@ pub async fn read(
     let (terms, only) = ((to, deadline, query.provisional), query.job.clone());
     let asked = AccountQuery { seconds: from..to, only: only.clone(), ..AccountQuery::default() };
     let earlier = ask_earlier_release(&replica, Opening::Account(asked)).await;
+    let earlier = earlier.map(|(account, provisional)| (with_gaps(account), provisional));
     let read = move |it: &Manifest, files: &_| it.account(from..to, only.as_ref(), files);
     // A read of the disk cannot be cancelled, so it keeps its turn if the client leaves.
     let read = tokio::spawn(async move {
@@ -154,18 +155,14 @@ fn incidents_in(job: &JobKey, spells: &[Spell]) -> Vec<Incident> {
     spells.iter().filter(|spell| spell.is_incident()).map(incident).collect()
 }
 
-fn seen(window: &Window) -> Seen<'_> {
-    Seen {
-        requests: &window.sketch,
-        unread: window.unread,
-        failed_answers: window.failed_answers,
-        disputed: &window.disputed,
-        seconds: window.seconds,
-        busy_seconds: window.verdicts.busy_seconds,
-        unreachable_seconds: window.unreachable_seconds,
-        coverage: window.coverage,
-        measured: Some(window.measured),
+/// A server of release 0.5 gives only each window's coverage.
+fn with_gaps(mut account: Account) -> Account {
+    for (.., window) in &mut account.services {
+        let unmeasured = (1.0 - window.coverage) * window.seconds as f64;
+        window.gaps =
+            vec![Gap { seconds: unmeasured + window.unreachable_seconds as f64, peak: 0 }];
     }
+    account
 }
 
 fn targets(all: &Window) -> Vec<TargetReport> {
@@ -177,7 +174,7 @@ fn targets(all: &Window) -> Vec<TargetReport> {
         error_budget_left: Spending::from(tally).budget_left(),
         measured_ms: all.sketch.quantile(tally.target.quantile).map(millis),
     };
-    seen(all).undisputed().map(target).collect()
+    all.seen().undisputed().map(target).collect()
 }
 
 fn promises(account: &Account, ledger: &Ledger) -> Vec<PromiseReport> {
@@ -201,7 +198,7 @@ fn promise(
     called: Option<&Window>,
     may_name_spans: bool,
 ) -> PromiseReport {
-    let bounds = |may_count_more| Bounds::of(seen(all), called.map(seen), may_count_more);
+    let bounds = |may_count_more| Bounds::of(all.seen(), called.map(Window::seen), may_count_more);
     let (bounds, undiluted) = (bounds(may_name_spans), bounds(false));
     let kept = bounds.and_then(|it| it.kept());
     let callers = |called: &Window| CallersReport {

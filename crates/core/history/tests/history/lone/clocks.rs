@@ -89,7 +89,7 @@ fn a_repeated_second_in_which_requests_were_served_is_not_unreachable() {
         lone.run(300);
         lone.idle(idle);
         lone.second = EPOCH + 100;
-        lone.sealer.handle_unreached(lone.second, [JOB].into_iter());
+        lone.sealer.handle_unreached(lone.second, [(JOB, lone.second..u64::MAX)].into_iter());
         lone.run(300);
         assert_eq!(lone.reported(EPOCH, 360).unreachable_seconds, 0, "{idle} s later");
     }
