@@ -14,6 +14,17 @@
 
 **Wrong turns.** Waiting for the socket to be readable did not tell a silent caller from another. Peeking does.
 
-**Left.** Callers that begin a handshake and stall hold its place for 10 s each, and so delay other nodes' new connections.
+## Later: handshakes that begin and stall
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+Those held their places for 10 s each, since only a caller that had sent nothing made way.
+
+One rule in `transport/src/handshakes.rs` replaces that one. When a listener is full, the oldest handshake of the address with the most makes way, if it is waiting for its caller.
+Its wait and the newcomer's must add up to 1 s, and it always gets 100 ms and two round trips. Both waits count from the kernel's last send, so time in the backlog counts and a trickle of bytes does not help.
+Under a relay's budget, addresses that have no handshake go first. All loopback addresses count as one.
+
+A cap for each address was rejected: a task has its agent's address, and many hosts may share one. Dropping the oldest at once was too, since a crowd of honest callers would then push each other out.
+
+**Tests.** The three in `listener.rs`.
+
+**Left.** A full listener still keeps a newcomer for up to 1 s. Callers that send a whole first message hold a place for 100 ms each, so thousands of them delay a node with a very low limit on files for longer.
+A flood of new connections from a node's own address competes with that node for a relay's budget, since nothing tells them apart before the handshake.

@@ -15,6 +15,7 @@ pub mod daemon;
 mod data_dir;
 pub mod enrol;
 mod frame;
+mod handshakes;
 pub mod https;
 mod identity;
 mod labels;

@@ -1,24 +1,17 @@
 //! Accepting connections without letting a slow caller hold up the rest.
 
 use std::{
-    collections::VecDeque,
-    io, mem,
-    net::SocketAddr,
-    os::fd::{AsRawFd, RawFd},
-    sync::Arc,
-    time::Duration,
+    collections::VecDeque, io, mem, net::SocketAddr, os::fd::RawFd, sync::Arc, time::Duration,
 };
 
 use futures::future::BoxFuture;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tailbound_model::Mono;
-use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
-    sync::watch,
-    task::JoinSet,
-};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::{Connection, Identity, Role, clock, connection, daemon::file_limit};
+use crate::{
+    Connection, Identity, Role, clock, connection, daemon::file_limit, handshakes::Handshakes,
+};
 
 /// Room for every host of a failed relay to arrive at once. The kernel caps it at `somaxconn`.
 const BACKLOG: u32 = 8192;
@@ -29,8 +22,8 @@ const MAX_HANDSHAKES: usize = 4096;
 /// Anyone can begin a handshake, so one port's take only one in so many of the process's files.
 const FILES_PER_HANDSHAKE: usize = 32;
 
-/// While others cannot get in, a caller that has sent nothing for this long makes way.
-const SILENCE_BORNE: Duration = Duration::from_secs(1);
+/// While a caller cannot get in, a handshake that has stalled is looked for this often.
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 /// Under a budget, this much of it may be spent at once, and a caller waits this long at most.
 const BUDGET_PERIOD: Duration = Duration::from_secs(1);
@@ -48,15 +41,17 @@ pub struct Listener<C = Connection> {
     socket: TcpListener,
     address: SocketAddr,
     handshake: Handshake<C>,
-    pending: JoinSet<(io::Result<C>, SocketAddr)>,
+    pending: Handshakes<C>,
     max_handshakes: usize,
-    is_full: watch::Sender<bool>,
+    /// The caller that is to get the next place.
+    next: Option<(TcpStream, SocketAddr)>,
     next_warning: Mono,
     /// What each handshake takes from the budget, and until when that is spent.
     cost: Duration,
     spent_until: Mono,
-    /// The callers that wait for the budget, oldest first.
-    waiting: VecDeque<(TcpStream, SocketAddr, Mono)>,
+    /// The callers that wait for the budget, oldest first. Those whose address had a handshake already
+    /// are in the second queue, which goes last.
+    waiting: [VecDeque<(TcpStream, SocketAddr, Mono)>; 2],
 }
 
 impl Listener {
@@ -87,13 +82,13 @@ impl<C: Send + 'static> Listener<C> {
             socket,
             address,
             handshake,
-            pending: JoinSet::new(),
+            pending: Handshakes::new(),
             max_handshakes: (file_limit() / FILES_PER_HANDSHAKE).clamp(1, MAX_HANDSHAKES),
-            is_full: watch::Sender::default(),
+            next: None,
             next_warning: Mono(0),
             cost: Duration::ZERO,
             spent_until: Mono(0),
-            waiting: VecDeque::new(),
+            waiting: Default::default(),
         })
     }
 
@@ -112,47 +107,62 @@ impl<C: Send + 'static> Listener<C> {
     /// cancel, as in `select!`.
     pub async fn accept(&mut self) -> C {
         loop {
+            self.let_in();
             self.begin_handshakes();
-            let is_full = self.pending.len() + self.waiting.len() >= self.max_handshakes;
-            self.is_full.send_if_modified(|was| std::mem::replace(was, is_full) != is_full);
             tokio::select! {
-                () = tokio::time::sleep(self.cost), if !self.waiting.is_empty() => {}
-                Some(Ok((outcome, from))) = self.pending.join_next() => match outcome {
-                    Ok(connection) => return connection,
-                    Err(error) => self.warn(&format!("turned away {from}: {error}")),
+                () = tokio::time::sleep(self.cost), if self.count_waiting() > 0 => {}
+                () = tokio::time::sleep(LOOK_AGAIN), if self.next.is_some() => {}
+                ended = self.pending.next() => match ended {
+                    Some((Ok(connection), _)) => return connection,
+                    Some((Err(error), from)) => self.warn(&format!("turned away {from}: {error}")),
+                    None => {}
                 },
-                caller = self.socket.accept(), if !is_full => {
+                caller = self.socket.accept(), if self.next.is_none() => {
                     match caller {
-                        Ok((socket, from)) => self.waiting.push_back((socket, from, clock::now())),
+                        Ok(caller) => self.next = Some(caller),
                         Err(error) => {
                             self.warn(&format!("cannot accept a connection: {error}"));
                             tokio::time::sleep(ACCEPT_ERROR_PAUSE).await;
                         }
                     }
                 }
-                else => {}
             }
+        }
+    }
+
+    fn count_waiting(&self) -> usize {
+        self.waiting.iter().map(VecDeque::len).sum()
+    }
+
+    /// Gives the next caller a place, if there is one. If most are taken by callers that wait for the
+    /// budget, those soon leave by themselves.
+    fn let_in(&mut self) {
+        let (waiting, begun) = (self.count_waiting(), self.pending.len());
+        let has_place = |(socket, _): &mut (TcpStream, _)| {
+            waiting + begun < self.max_handshakes
+                || waiting < begun && self.pending.make_way_for(socket)
+        };
+        if let Some((socket, from)) = self.next.take_if(has_place) {
+            let queue = usize::from(self.pending.has_any_from(from));
+            self.waiting[queue].push_back((socket, from, clock::now()));
         }
     }
 
     fn begin_handshakes(&mut self) {
         let now = clock::now();
-        while self.spent_until <= now + BUDGET_PERIOD
-            && let Some((socket, from, _)) = self.waiting.pop_back()
-        {
-            // With no budget it may be HTTP, whose callers can close their half and still read.
-            if self.cost.is_zero() || !has_hung_up(&socket) {
-                self.spent_until = self.spent_until.max(now) + self.cost;
-                let (begin, is_full) = (self.handshake.clone(), self.is_full.subscribe());
-                let handshake = async move {
-                    first_bytes(&socket, is_full).await?;
-                    begin(socket).await
-                };
-                self.pending.spawn(async move { (handshake.await, from) });
+        for queue in &mut self.waiting {
+            while self.spent_until <= now + BUDGET_PERIOD
+                && let Some((socket, from, _)) = queue.pop_back()
+            {
+                // With no budget it may be HTTP, whose callers can close their half and still read.
+                if self.cost.is_zero() || !has_hung_up(&socket) {
+                    self.spent_until = self.spent_until.max(now) + self.cost;
+                    self.pending.begin((socket, from), &*self.handshake);
+                }
             }
+            let expired = queue.partition_point(|(.., since)| now.since(*since) > BUDGET_PERIOD);
+            queue.drain(..expired);
         }
-        let expired = self.waiting.partition_point(|(.., since)| now.since(*since) > BUDGET_PERIOD);
-        self.waiting.drain(..expired);
     }
 
     fn warn(&mut self, message: &str) {
@@ -160,24 +170,6 @@ impl<C: Send + 'static> Listener<C> {
             self.next_warning = clock::now() + WARNING_INTERVAL;
             tracing::warn!(listener = %self.address, "{message}");
         }
-    }
-}
-
-/// Waits for the caller to begin, as it does in TLS.
-async fn first_bytes(socket: &TcpStream, mut is_full: watch::Receiver<bool>) -> io::Result<()> {
-    if rustix::io::ioctl_fionread(socket)? > 0 {
-        return Ok(());
-    }
-    // Its time in the kernel's queue counts, or each lot of silent callers would hold the queue up anew.
-    let silent = Duration::from_millis(tcp_info(socket.as_raw_fd()).tcpi_last_data_recv.into());
-    let must_make_way = async {
-        tokio::time::sleep(SILENCE_BORNE.saturating_sub(silent)).await;
-        drop(is_full.wait_for(|is_full| *is_full).await);
-    };
-    tokio::select! {
-        biased;
-        begun = async { socket.peek(&mut [0]).await } => begun.map(drop),
-        _ = tokio::time::timeout(connection::SETUP_TIMEOUT, must_make_way) => Err(io::ErrorKind::TimedOut.into()),
     }
 }
 
@@ -204,12 +196,75 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-#[tokio::test]
-async fn a_queue_of_silent_callers_holds_the_next_one_up_only_once() {
-    let handshake: Handshake<()> = Arc::new(|_| Box::pin(async { Ok(()) }));
-    let mut listener = Listener::with_handshake(([127, 0, 0, 1], 0).into(), handshake).unwrap();
-    listener.max_handshakes = 1;
-    let mut callers = [(); 60].map(|()| std::net::TcpStream::connect(listener.address).unwrap());
-    io::Write::write_all(&mut callers[59], b"hello").unwrap();
-    tokio::time::timeout(20 * SILENCE_BORNE, listener.accept()).await.unwrap();
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// Its handshake takes two bytes, answers, and takes a third. It has no time limit.
+    fn listener(max_handshakes: usize) -> Listener<()> {
+        let handshake: Handshake<()> = Arc::new(|mut socket| {
+            Box::pin(async move {
+                socket.read_u16().await?;
+                socket.write_u8(0).await?;
+                socket.read_u8().await.map(drop)
+            })
+        });
+        let listener = Listener::with_handshake(([127, 0, 0, 1], 0).into(), handshake).unwrap();
+        Listener { max_handshakes, ..listener }
+    }
+
+    async fn call(address: SocketAddr, sent: &[u8]) -> TcpStream {
+        let mut caller = TcpStream::connect(address).await.unwrap();
+        caller.write_all(sent).await.map(|()| caller).unwrap()
+    }
+
+    async fn shake(address: SocketAddr) {
+        let mut caller = call(address, b"hi").await;
+        caller.read_u8().await.unwrap();
+        caller.write_u8(0).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn callers_that_stall_at_any_step_make_way() {
+        for sent in ["", "h", "hi"] {
+            let (mut listener, mut stalled) = (listener(4), Vec::new());
+            for _ in 0..60 {
+                stalled.push(call(listener.address, sent.as_bytes()).await);
+            }
+            let address = listener.address;
+            let both = async { tokio::join!(shake(address), listener.accept()) };
+            tokio::time::timeout(Duration::from_secs(12), both).await.expect(sent);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_crowd_that_does_not_stall_waits_its_turn() {
+        let mut listener = listener(2);
+        let crowd = futures::future::join_all([listener.address; 100].map(shake));
+        tokio::join!(crowd, async {
+            for _ in 0..100 {
+                listener.accept().await;
+            }
+        });
+    }
+
+    #[tokio::test]
+    async fn the_address_with_the_most_places_loses_one_however_slow_another_is() {
+        let (mut listener, mut callers) = (listener(3), Vec::new());
+        for from in ["10.0.0.1:1", "127.0.0.2:1", "127.0.0.3:1", "10.0.0.2:1"] {
+            callers.push(call(listener.address, b"").await);
+            listener.next =
+                Some((listener.socket.accept().await.unwrap().0, from.parse().unwrap()));
+            while listener.next.is_some() {
+                listener.let_in();
+                listener.begin_handshakes();
+                tokio::time::sleep(LOOK_AGAIN).await;
+            }
+        }
+        callers[0].write_all(b"hi").await.unwrap();
+        callers[0].read_u8().await.unwrap();
+        callers[1].read_u8().await.unwrap_err();
+    }
 }
