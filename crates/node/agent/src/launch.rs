@@ -35,6 +35,8 @@ pub struct Launcher {
     pub separate_users: bool,
     /// Whether each bare task gets its own shared memory, and a name for its user.
     pub namespaces: bool,
+    /// Whether it also sees only its own job's processes.
+    pub hides_processes: bool,
     /// Where tasks' ports come from.
     pub ports: PortRange,
 }
@@ -172,6 +174,7 @@ impl Launcher {
             user: self.user(assignment),
             job_name: assignment.job_name.clone(),
             namespaces: self.namespaces,
+            hides_processes: self.hides_processes,
             container: None,
             delivery: Delivery::new((folder, task), template, |text| expand(text, &in_files)),
             is_held: false,

@@ -321,7 +321,15 @@ async fn launcher(options: &Options, host: HostName) -> anyhow::Result<Launcher>
     };
     let separate_users = launch::can_separate_users();
     let namespaces = separate_users && keeper::has_namespaces();
-    Ok(Launcher { host, address, separate_users, namespaces, ports: options.ports })
+    let hides_processes = namespaces && keeper::can_hide_processes();
+    Ok(Launcher {
+        host,
+        address,
+        separate_users,
+        namespaces,
+        hides_processes,
+        ports: options.ports,
+    })
 }
 
 fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation, folder: &Folder) -> Hello {
@@ -335,6 +343,10 @@ fn hello(options: &Options, launcher: &Launcher, isolation: &Isolation, folder: 
     }
     if !launcher.namespaces {
         missing_controls.push("shared memory that ends with its task (needs CAP_SYS_ADMIN)".into());
+    }
+    if launcher.separate_users && !launcher.hides_processes {
+        let gap = "arguments that other jobs cannot see (needs CAP_SYS_ADMIN and Linux 5.8)";
+        missing_controls.push(gap.into());
     }
     if let Some(closed) = folder.closed_parent().filter(|_| launcher.separate_users) {
         let closed = closed.display();

@@ -8,7 +8,7 @@ use rustix::{
     thread::UnshareFlags,
 };
 
-use super::{protocol::Launch, scratch};
+use super::{processes, protocol::Launch, scratch};
 use crate::accounts;
 
 pub const SHARED_MEMORY: &str = "/dev/shm";
@@ -20,8 +20,14 @@ pub fn are_available() -> bool {
     Path::new(SHARED_MEMORY).is_dir() && std::thread::spawn(trial).join().unwrap_or(false)
 }
 
+/// Whether a bare command can also be kept from seeing other users' processes.
+pub fn can_hide_processes() -> bool {
+    let trial = || leave_host(UnshareFlags::FS).and_then(|()| processes::hide_others()).is_ok();
+    std::thread::spawn(trial).join().unwrap_or(false)
+}
+
 /// Gives this process's next child a bare command's view of the host: folders in memory of its own,
-/// and a name for its user.
+/// a name for its user, and only that user's processes.
 pub fn prepare_command(launch: &Launch, user: u32, work: &Path) -> io::Result<()> {
     leave_host(UnshareFlags::NEWIPC)?;
     let shared = Path::new(SHARED_MEMORY);
@@ -42,7 +48,7 @@ pub fn prepare_command(launch: &Launch, user: u32, work: &Path) -> io::Result<()
         mount::mount_bind(&draft, file)?;
         fs::remove_file(draft)?;
     }
-    Ok(())
+    if launch.hides_processes { processes::hide_others() } else { Ok(()) }
 }
 
 /// Makes this process's next child, which starts a container runtime, process 1 of its container, where it reaps

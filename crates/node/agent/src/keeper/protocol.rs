@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Leads every message. Raise it whenever an agent must not go on with an older keeper.
-const FORMAT: u8 = 10;
+const FORMAT: u8 = 11;
 
 /// From the agent.
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,6 +76,8 @@ pub struct Launch {
     pub delivery: Delivery,
     /// Whether the process waits for [`Request::Release`].
     pub is_held: bool,
+    /// Whether the host lets those namespaces hide other users' processes.
+    pub hides_processes: bool,
 }
 
 /// One launch of a task.
