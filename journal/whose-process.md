@@ -42,7 +42,7 @@ The proxy that `docker run -p` starts cannot be told from a stranger: both appea
 ## Later: the last line of defence
 
 RHS-4, BOP-11 and TOP-8 each had a remainder in which the agent's records of a task were gone. The kernel's are not: before a launch, the agent looks in `/proc` for a process that has one of the replica's files open for writing,
-and waits, naming it (`volumes/writers.rs`). With cgroups it looks only at its first launch on a folder. A volume disk that is mounted late now also ends the tasks that it names.
+and waits, naming it (`volumes/writers.rs`). A volume disk that is mounted late now also ends the tasks that it names.
 
 A lock that the task inherits was rejected, since daemons close their descriptors. Counting readers was too, since a backup would keep the replica down.
 

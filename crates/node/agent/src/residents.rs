@@ -444,6 +444,7 @@ impl Residents {
             });
             used.collect()
         });
+        self.router.set_key(assignment.router_key);
         self.volumes.handle_assignment(assignment, running);
     }
 
@@ -478,8 +479,14 @@ impl Residents {
         self.group(task).is_ok_and(|group| group.is_empty().is_ok_and(|is_empty| !is_empty))
     }
 
-    /// Tells a container that could not start from one that exited.
+    /// Tells a container that could not start, or lost its files, from one that exited.
     pub fn explain(&self, task: TaskId, exit: Exit) -> Exit {
+        if matches!(exit, Exit::Code(_) | Exit::Signal(_))
+            && self.is_container(task)
+            && container::has_lost_files(&self.folder, task)
+        {
+            return Exit::Hindered("its container's files were deleted while it ran".into());
+        }
         let suspect = exit == Exit::Code(1) && self.is_container(task);
         let failure = suspect.then(|| container::failure(&self.folder, task)).flatten();
         failure.map_or(exit, Exit::NotStarted)

@@ -56,6 +56,12 @@ async fn a_container_is_kept_from_the_kernels_risky_parts_and_can_still_fork() {
         (libc::SYS_socket, format!("{}, 1, 0", libc::AF_UNIX), 0),
         (libc::SYS_socket, format!("{}, 1, 0", libc::AF_INET), 0),
         (libc::SYS_socket, format!("{}, 3, 0", libc::AF_PACKET), libc::ENOSYS),
+        (libc::SYS_socketpair, format!("{}, 1, 0, $pair = q(x) x 8", libc::AF_UNIX), 0),
+        (
+            libc::SYS_socketpair,
+            format!("{}, 1, 0, $pair = q(x) x 8", libc::AF_PACKET),
+            libc::ENOSYS,
+        ),
         // With no filter, this has another error.
         (libc::SYS_fsopen, "0, 0".into(), libc::ENOSYS),
     ];
@@ -68,6 +74,53 @@ async fn a_container_is_kept_from_the_kernels_risky_parts_and_can_still_fork() {
     let errors = calls.map(|(.., error)| error.to_string()).join(" ");
     let answers = perl(&cluster, "calls", &format!("image = '{}'", image.0), &script).await;
     assert_eq!(answers, format!("{errors} 0 hidden"));
+}
+
+#[cfg(target_arch = "x86_64")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_container_makes_no_socket_through_the_call_that_hides_its_family() {
+    // The errors of `socketcall` for `socket`, `socketpair` and `listen`, and of the 32-bit `socket`.
+    const PROGRAM: &str = r#"
+        #include <stdio.h>
+        static unsigned words[4] = {200, 1, 0};
+        static int error(int call, long first, long second) {
+            __asm__ volatile("int $0x80" : "+a"(call) : "b"(first), "c"(second), "d"(0)
+                             : "memory", "r8", "r9", "r10", "r11");
+            return call < 0 ? -call : 0;
+        }
+        int main(void) {
+            long at = (long)words;
+            printf("%d %d %d %d\n", error(102, 1, at), error(102, 8, at), error(102, 4, at), error(359, 2, 1));
+        }"#;
+    let cluster = common::start(small_config(1)).await;
+    let image = perl_image(|root| {
+        fs::write(root.join("ask.c"), PROGRAM).unwrap();
+        run(Command::new("cc").args(["-static", "-no-pie", "-oask", "ask.c"]).current_dir(root));
+    });
+    let job = format!("name = 'it'\nimage = '{}'", image.0);
+    common::submit(
+        &cluster,
+        &format!("{job}\ncommand = ['perl', '-e', 'system q(/ask); sleep 600']"),
+    )
+    .await;
+    let expected = format!("{0} {0} {1} 0\n", libc::ENOSYS, libc::EBADF);
+    assert_eq!(logs_with(&cluster, "it", "\n").await, expected);
+    ready_task(&cluster, "it").await;
+    assert_eq!(run(cluster.command().args(["exec", "it", "--", "/ask"])), expected.as_bytes());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_and_an_exec_in_it_see_only_that_jobs_arguments() {
+    let cluster = common::start(small_config(1)).await;
+    let look = "@seen = map { open my $f, $_; <$f> =~ /word-([a-z]+)/ } glob q(/proc/[0-9]*/cmdline); \
+                print qq(@seen)";
+    for name in ["first", "second"] {
+        let command = format!("['perl', '-le', '$| = 1; {look}; sleep 600', 'word-{name}']");
+        common::submit(&cluster, &format!("name = '{name}'\ncommand = {command}")).await;
+        assert_eq!(logs_with(&cluster, name, "\n").await.trim_end(), name);
+        ready_task(&cluster, name).await;
+    }
+    assert_eq!(run(cluster.command().args(["exec", "first", "--", "perl", "-e", look])), b"first");
 }
 
 #[tokio::test]

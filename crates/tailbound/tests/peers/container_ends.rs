@@ -79,14 +79,10 @@ async fn an_agent_removes_the_containers_that_the_last_one_left_and_no_other() {
     let job = format!("name = 'it'\nclass = 'reserved'\ncpu = 0.1\nimage = '{}'", image.0);
     common::submit(&cluster, &format!("{job}\ncommand = ['perl', '-e', 'sleep 600']")).await;
     ready_task(&cluster, "it").await;
-    let names = || {
-        let filter = format!("--filter=ancestor={}", image.0);
-        let listed = run(Command::new("podman").args(["ps", "-a", "--format={{.Names}}", &filter]));
-        String::from_utf8(listed).unwrap()
-    };
+    let names = || image.container_names();
     let running = names();
     cluster.kill("host-1").unwrap();
-    let left = format!("{}000", running.trim());
+    let left = format!("{}000", running[0]);
     run(Command::new("podman").args([
         "create",
         "--network=host",

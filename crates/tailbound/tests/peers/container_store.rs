@@ -42,7 +42,7 @@ fn job(image: &str, script: &str) -> String {
 }
 
 #[test]
-fn no_prune_takes_the_files_of_a_running_task() {
+fn no_prune_or_removal_of_all_takes_the_files_of_a_running_task() {
     with_own_store(async {
         let cluster = common::start(small_config(1)).await;
         let image = perl_image(|root| {
@@ -54,8 +54,14 @@ fn no_prune_takes_the_files_of_a_running_task() {
         common::submit(&cluster, &job(&image.0, script)).await;
         logs_with(&cluster, "it", "up").await;
         ready_task(&cluster, "it").await;
-        for prune in ["container prune", "pod prune", "image prune -a", "system prune -a --volumes"]
-        {
+        for prune in [
+            "rm --all",
+            "pod rm --all",
+            "container prune",
+            "pod prune",
+            "image prune -a",
+            "system prune -a --volumes",
+        ] {
             shell(&format!("podman {prune} --force"));
             let mut read = cluster.command();
             read.args(["exec", "it", "--", "perl", "-pe1", "/srv/given", "/srv/written"]);
@@ -63,6 +69,25 @@ fn no_prune_takes_the_files_of_a_running_task() {
         }
         cluster.stop().unwrap();
         assert_eq!(shell("podman ps --all --external --quiet; podman pod ps --quiet"), "");
+    });
+}
+
+#[test]
+fn a_task_whose_files_were_deleted_by_name_does_not_succeed() {
+    with_own_store(async {
+        let (cluster, image) = (common::start(small_config(1)).await, perl_image(|_| ()));
+        let script = "$| = 1; print q(up); select undef, undef, undef, 0.05 until -e q(/task/go)";
+        let command = format!("command = ['perl', '-le', '{script}']");
+        common::submit(
+            &cluster,
+            &format!("name = 'it'\ntasks = 1\nimage = '{}'\n{command}", image.0),
+        )
+        .await;
+        logs_with(&cluster, "it", "up").await;
+        let first = task_where(&cluster, "it", |it| it.pid.is_some()).await;
+        shell("podman rm --force $(podman ps --all --external --quiet)");
+        fs::write(work_folder(&first).join("go"), "").unwrap();
+        task_where(&cluster, "it", |it| it.pid.is_some() && it.pid != first.pid).await;
     });
 }
 
@@ -84,7 +109,7 @@ fn strays_are_removed_though_podman_cannot_list_the_half_deleted_ones() {
             "podman=$(command -v podman); cd {OWN}; touch podman hidden; chmod +x stand-in
              mount --bind $podman podman; mount --bind stand-in $podman"
         ));
-        let names = || shell(&format!("{OWN}/podman ps --all --format={{{{.Names}}}}"));
+        let names = || shell(&format!("{OWN}/podman ps --all --external --format={{{{.Names}}}}"));
         let (mut cluster, image) = (common::start(small_config(1)).await, perl_image(|_| ()));
         common::submit(&cluster, &job(&image.0, "")).await;
         logs_with(&cluster, "it", "up").await;

@@ -50,8 +50,20 @@ impl Image {
     }
 
     fn containers(&self) -> usize {
-        let filter = format!("--filter=ancestor={}", self.0);
-        run(Command::new("podman").args(["ps", "--all", "--quiet", &filter])).len()
+        self.container_names().len()
+    }
+
+    /// The list fails while another test removes a container.
+    pub fn container_names(&self) -> Vec<String> {
+        let mut list = Command::new("podman");
+        list.args(["ps", "--all", "--external", "--format={{.Names}} {{.Image}}"]);
+        let listed = (0..20).find_map(|_| list.output().ok().filter(|it| it.status.success()));
+        let listed = String::from_utf8(listed.unwrap().stdout).unwrap();
+        let own = listed
+            .lines()
+            .filter_map(|it| it.split_once(' '))
+            .filter(|it| it.1.starts_with(&self.0));
+        own.map(|it| it.0.to_owned()).collect()
     }
 }
 

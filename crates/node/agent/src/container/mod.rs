@@ -11,12 +11,14 @@ pub mod init;
 mod mounts;
 mod removal;
 mod signal;
+mod store;
 
 use std::{
     collections::BTreeMap,
     ffi::OsStr,
     fs,
     io::ErrorKind,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Output, Stdio},
     time::Duration,
@@ -56,6 +58,7 @@ const LOCAL_TRANSPORTS: [&str; 8] = [
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Inspection {
+    id: String,
     config: ImageConfig,
     history: Option<Vec<Step>>,
 }
@@ -121,33 +124,13 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     fs::write(folder.uses_podman(), "")?;
     fs::create_dir_all(folder.containers())?;
     fs::write(folder.container(task), "")?;
-    let pod = ensure_pod(folder).await?;
-    let create = [
-        "create",
-        "--replace",
-        "--quiet",
-        "--pull=missing",
-        "--network=host",
-        "--image-volume=ignore",
-        // podman never runs this container, but refuses to create one that has no command.
-        "--entrypoint=unused",
-        "--name",
-        &name,
-        "--pod",
-        &pod,
-        "--label",
-        &label(folder),
-        "--",
-        image,
-    ];
-    let created = tokio::time::timeout(PULL_LIMIT, podman(&create)).await;
-    created.context("the pull timed out")?.with_context(|| format!("cannot get {image}"))?;
-    let root = podman(&["mount", &name]).await?;
-    let format = "--format={{.Image}} {{index .GraphDriver.Data `UpperDir`}}";
-    let facts = podman(&["container", "inspect", format, &name]).await?;
-    // A storage driver with no layers makes a whole copy.
-    let (id, layer) = facts.split_once(' ').unwrap_or((&facts, &root));
-    let [found]: [Inspection; 1] = serde_json::from_str(&podman(&["image", "inspect", id]).await?)?;
+    let found = tokio::time::timeout(PULL_LIMIT, store::find_or_pull(image)).await;
+    let found =
+        found.context("the pull timed out")?.with_context(|| format!("cannot get {image}"))?;
+    let bundle = folder.bundle(task);
+    tree::remove(&bundle)?;
+    fs::create_dir(&bundle)?;
+    let (root, layer) = store::mount_copy(&found.id, &name, &bundle.join("podman")).await?;
     let config = found.into_config();
 
     // What the task's own variables override stays out, even if they then come out otherwise.
@@ -159,9 +142,6 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
         launch.environment.entry(name).or_insert(Secret::new(value));
     }
 
-    let bundle = folder.bundle(task);
-    tree::remove(&bundle)?;
-    fs::create_dir(&bundle)?;
     signal::remember(&bundle, config.stop_signal.as_deref())?;
     init::remember_timeout(&bundle, *timeout)?;
     bundle::write_accounts(&bundle, &root, &launch, user)?;
@@ -184,27 +164,12 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     })
 }
 
-/// Makes the pod that holds this host's containers, and returns its name.
-///
-/// podman never sees them run, and so takes them for unused. But it prunes no container that is in a
-/// pod, and no pod that it has never started.
-async fn ensure_pod(folder: &Folder) -> anyhow::Result<String> {
-    let pod = pod(folder);
-    let exists = ["pod", "exists", &pod];
-    if podman(&exists).await.is_err()
-        && let Err(error) = podman(&["pod", "create", "--infra=false", "--name", &pod]).await
-        // Another task's start may have made it meanwhile.
-        && podman(&exists).await.is_err()
-    {
-        return Err(error);
-    }
-    Ok(pod)
-}
-
 fn runc(bundle: &Path) -> Command {
     let mut runc = Command::new("runc");
     // Being rootless makes it carry on when it may not create cgroups.
     runc.env("PATH", PATH).arg("--rootless=true").arg("--root").arg(bundle.join("state"));
+    // SAFETY: it takes no lock.
+    unsafe { runc.pre_exec(confine::refuse_hidden_families) };
     runc
 }
 
@@ -232,6 +197,11 @@ pub fn layer(folder: &Folder, task: TaskId) -> Option<PathBuf> {
     fs::read_link(folder.bundle(task).join(LAYER)).ok()
 }
 
+/// Whether something has deleted the task's copy of its image, as `podman system reset` does.
+pub fn has_lost_files(folder: &Folder, task: TaskId) -> bool {
+    layer(folder, task).is_some_and(|it| matches!(it.try_exists(), Ok(false)))
+}
+
 /// Why runc could not start the task's container, if it could not.
 pub fn failure(folder: &Folder, task: TaskId) -> Option<String> {
     let log = fs::read_to_string(folder.bundle(task).join("runc.log")).ok()?;
@@ -245,14 +215,6 @@ fn name(folder: &Folder, task: TaskId) -> String {
     format!("tailbound-{}-{task}", folder.key())
 }
 
-fn pod(folder: &Folder) -> String {
-    format!("tailbound-{}-tasks", folder.key())
-}
-
-fn label(folder: &Folder) -> String {
-    format!("tailbound.host={}", folder.key())
-}
-
 fn command(arguments: &[impl AsRef<OsStr>]) -> Command {
     let mut command = Command::new("podman");
     command.args(arguments).stdin(Stdio::null());
@@ -260,7 +222,11 @@ fn command(arguments: &[impl AsRef<OsStr>]) -> Command {
 }
 
 async fn podman(arguments: &[&str]) -> anyhow::Result<String> {
-    answer(tokio::process::Command::from(command(arguments)).kill_on_drop(true).output().await)
+    ask(command(arguments)).await
+}
+
+async fn ask(podman: Command) -> anyhow::Result<String> {
+    answer(tokio::process::Command::from(podman).kill_on_drop(true).output().await)
 }
 
 fn answer(output: std::io::Result<Output>) -> anyhow::Result<String> {

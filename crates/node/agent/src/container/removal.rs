@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs, io::ErrorKind};
 
 use tailbound_model::TaskId;
 
-use super::{answer, command, name, pod, podman};
+use super::{answer, command, name, podman};
 use crate::folder::{self, Folder};
 
 /// Deletes the task's copy, in the background.
@@ -22,7 +22,9 @@ pub fn remove(folder: &Folder, task: TaskId) {
 pub fn remove_all(folder: &Folder) -> anyhow::Result<()> {
     if has_used_podman(folder)? {
         sweep(folder, |_| true)?;
-        answer(command(&["pod", "rm", "--force", "--ignore", &pod(folder)]).output())?;
+        // Release 0.6 kept its containers in this.
+        let pod = format!("tailbound-{}-tasks", folder.key());
+        answer(command(&["pod", "rm", "--force", "--ignore", &pod]).output())?;
     }
     Ok(())
 }
@@ -65,7 +67,7 @@ fn listed(folder: &Folder) -> anyhow::Result<BTreeSet<TaskId>> {
     let list = |more: &[&str]| {
         answer(command(&["ps", "--all", "--format={{.Names}}"]).args(more).output())
     };
-    // The list that has half-deleted containers fails if any container at all is removed meanwhile.
+    // The whole list fails if any container at all is removed meanwhile. The other has earlier releases'.
     let names = list(&["--external"]).or_else(|_| list(&[]))?;
     let task_of = |found: &str| {
         let task = TaskId(found.rsplit_once('-')?.1.parse().ok()?);
