@@ -176,6 +176,7 @@ impl Asker {
             sources: Vec::new(),
             roll_call: 0,
             freeze_batch: false,
+            router_key: None,
             volume_disk: None,
         };
         Some(Reply::Dismiss(self.host, nothing))

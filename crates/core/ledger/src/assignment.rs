@@ -6,7 +6,7 @@ use std::{
 };
 
 use tailbound_model::{Class, JobId, TaskId, Version};
-use tailbound_wire::{Amendment, Assignment, Desired, TaskAssignment, TestOrder};
+use tailbound_wire::{Amendment, Assignment, Desired, RouterKey, TaskAssignment, TestOrder};
 
 use crate::{Host, HostId, Intent, Ledger, Task, Trial};
 
@@ -41,6 +41,11 @@ impl Ledger {
         self.assignment_order.range((first, HostId(0))..).map(|(_, host)| self.host(*host))
     }
 
+    /// What routers sign their datagrams with.
+    pub fn router_key(&self) -> Option<RouterKey> {
+        self.access.authority.as_ref().map(RouterKey::of)
+    }
+
     /// The host's whole desired state.
     pub fn assignment(&self, host: &Host) -> Assignment {
         let calls = self.calls_from(host);
@@ -55,6 +60,7 @@ impl Ledger {
             roll_call: host.roll_call,
             freeze_batch: host.is_freezing_batch(),
             volume_disk: self.volume_disk(host.id),
+            router_key: self.router_key(),
             tasks: tasks.collect(),
         }
     }

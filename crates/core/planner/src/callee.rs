@@ -63,6 +63,7 @@ impl Survey<'_> {
             canaries,
             on_trial,
             sheds: promise.is_some() && !job.spec().never_sheds,
+            router_key: self.ledger.router_key(),
         }
     }
 }

@@ -32,6 +32,9 @@ pub struct Assignment {
     /// For an agent that has lost its own note of that. Only its first assignment need be up to date.
     #[serde(default)]
     pub volume_disk: Option<Box<crate::VolumeDisk>>,
+    /// What the host's router checks other routers' words with. It lasts as long as the host's certificate.
+    #[serde(default)]
+    pub router_key: Option<crate::RouterKey>,
 }
 
 /// A change to an assignment's tasks alone.

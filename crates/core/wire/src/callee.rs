@@ -39,6 +39,9 @@ pub struct Callee {
     /// Whether proxies may refuse traffic above `rate`. Servers of 0.5.0 never say so.
     #[serde(default)]
     pub sheds: bool,
+    /// What a caller signs its words to the routers on the replicas' hosts with.
+    #[serde(default)]
+    pub router_key: Option<crate::RouterKey>,
 }
 
 impl Default for Callee {
@@ -60,6 +63,7 @@ impl Default for Callee {
             canaries: Vec::new(),
             on_trial: Vec::new(),
             sheds: false,
+            router_key: None,
         }
     }
 }

@@ -13,6 +13,7 @@ mod exec;
 mod load_test;
 mod protection;
 mod report;
+mod router_key;
 mod routes;
 mod seal;
 pub mod shared_tasks;
@@ -35,6 +36,7 @@ pub use report::{
     Alive, CpuTime, Ending, Harm, Hello, NO_USERS, Notice, NoticeKind, Phase, Report,
     SECRETS_WITHOUT_ROOT, Strays, TaskStatus,
 };
+pub use router_key::RouterKey;
 pub use routes::RouteTable;
 pub use seal::{Evidence, FolderId, Holds, Listing, Seal, Trace};
 pub use timing::{Calls, Caveat, Doubt, Remark};

@@ -347,6 +347,7 @@ mod tests {
             sources: Vec::new(),
             roll_call: 0,
             freeze_batch: false,
+            router_key: None,
             volume_disk: None,
         }
     }

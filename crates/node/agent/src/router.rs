@@ -20,7 +20,7 @@ use tailbound_lifecycle::Ports;
 use tailbound_model::TaskId;
 use tailbound_router::{Addresses, Destination, Sockets, Unwritten, collect_reports, holder};
 use tailbound_transport::vital;
-use tailbound_wire::TaskAssignment;
+use tailbound_wire::{RouterKey, TaskAssignment};
 use tokio::time::{interval, sleep};
 
 use crate::{
@@ -148,6 +148,9 @@ struct Books {
     /// Each task's ports, and the jobs that it calls.
     tasks: BTreeMap<TaskId, (Vec<u16>, Vec<Destination>)>,
     addresses: Addresses,
+    /// What the servers last said, and what the folder is known to have.
+    key: Option<Option<RouterKey>>,
+    written_key: Option<Option<RouterKey>>,
 }
 
 impl Books {
@@ -260,6 +263,21 @@ impl Router {
         variables.context("the host cannot tell its router of the task")
     }
 
+    /// Call it before the assignment's tasks start, since callers then turn to this host's router.
+    pub fn set_key(&self, key: Option<RouterKey>) {
+        self.books.lock().key = Some(key);
+        self.write_key();
+    }
+
+    fn write_key(&self) {
+        let mut books = self.books.lock();
+        let Some(key) = books.key.filter(|_| books.key != books.written_key) else { return };
+        match self.routes().and_then(|it| it.set_key(key)) {
+            Ok(()) => books.written_key = Some(key),
+            Err(error) => tracing::warn!(%error, "cannot store the router's key"),
+        }
+    }
+
     /// Call it before another task can get this one's ports.
     pub fn release(&self, task: TaskId) {
         let Some((ports, _)) = self.books.lock().tasks.remove(&task) else { return };
@@ -309,6 +327,7 @@ impl Router {
     }
 
     fn sweep(&self) {
+        self.write_key();
         let mut books = self.books.lock();
         if let Ok(routes) = self.routes() {
             books.sweep(&routes);

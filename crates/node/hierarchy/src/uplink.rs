@@ -137,6 +137,7 @@ impl Uplink {
                 sources: Vec::new(),
                 roll_call: 0,
                 freeze_batch: false,
+                router_key: None,
                 volume_disk: None,
             };
             session.assignments.send_replace(Some(Arc::new(nothing)));

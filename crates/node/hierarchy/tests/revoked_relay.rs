@@ -67,6 +67,7 @@ async fn is_obeyed(
         sources: Vec::new(),
         roll_call: 0,
         freeze_batch: false,
+        router_key: None,
         volume_disk: None,
     };
     sender

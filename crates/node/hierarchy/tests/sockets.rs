@@ -222,6 +222,7 @@ async fn a_host_hears_its_refusal_then_its_assignment_and_answers_a_follower() {
         sources: Vec::new(),
         roll_call: 0,
         freeze_batch: false,
+        router_key: None,
         volume_disk: None,
     };
     servers[0].hub.publish(&sent.host, assignment.clone());
@@ -376,6 +377,7 @@ fn large_jobs(jobs: u64) -> Assignment {
         sources: Vec::new(),
         roll_call: 0,
         freeze_batch: false,
+        router_key: None,
         volume_disk: None,
     }
 }

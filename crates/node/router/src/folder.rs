@@ -2,6 +2,7 @@
 //!
 //! - `services/ADDRESS` says which job a loopback address leads to, and that job's endpoints.
 //! - `ports/PORT` is a symbolic link whose text names the task that has the port.
+//! - `key` is what other routers sign their words with, once the servers have said.
 
 use std::{
     collections::BTreeMap,
@@ -13,7 +14,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tailbound_model::{JobKey, TaskId};
-use tailbound_wire::Callee;
+use tailbound_wire::{Callee, RouterKey};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Unwritten;
@@ -147,6 +148,22 @@ impl Folder {
     /// Frees an address that no task calls any more.
     pub fn remove_job(&self, address: Ipv4Addr) -> io::Result<()> {
         remove_if_any(&self.entry_path(address)).map(|()| self.unwritten.remove(address))
+    }
+
+    /// Has the router heed only those who sign with `key`, or with none, everyone.
+    pub fn set_key(&self, key: Option<RouterKey>) -> io::Result<()> {
+        let file = self.path.join("key");
+        key.map_or_else(
+            || remove_if_any(&file),
+            |it| tailbound_transport::write_private(&file, &it.0),
+        )
+    }
+
+    pub(crate) fn key(&self) -> io::Result<Option<RouterKey>> {
+        match fs::read(self.path.join("key")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => Ok(Some(RouterKey(read?[..].try_into().map_err(io::Error::other)?))),
+        }
     }
 
     /// Records whose a port is. Call it before the task starts.

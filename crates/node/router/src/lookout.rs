@@ -7,15 +7,16 @@ use std::{
     sync::{Arc, OnceLock, Weak},
 };
 
+use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use tailbound_model::{Mono, TaskId};
 use tailbound_routing::{Letter, SUBSCRIPTION_LASTS, Testimony, Ticket};
 use tailbound_transport::{names, vital};
-use tailbound_wire::Endpoint;
+use tailbound_wire::{Callee, Endpoint};
 use tokio::{net::UdpSocket, sync::mpsc};
 
 use crate::{
-    peers::{self, Question, Reply},
+    peers::{self, Question, Reply, Signer},
     service::Service,
 };
 
@@ -38,19 +39,31 @@ struct Line {
     nonce: u64,
     /// Opened for the first word, which shows the family of addresses.
     socket: OnceLock<UdpSocket>,
+    signer: ArcSwapOption<Signer>,
+}
+
+impl Line {
+    fn datagram(&self, word: &Question) -> Vec<u8> {
+        peers::datagram(self.nonce, word, self.signer.load().as_deref())
+    }
 }
 
 impl Lookout {
     pub fn start(service: Weak<Service>) -> Self {
         let (words, queue) = mpsc::channel(QUEUED_WORDS);
-        let line = Arc::new(Line { nonce: rand::random(), socket: OnceLock::new() });
+        let line = Arc::new(Line {
+            nonce: rand::random(),
+            socket: OnceLock::new(),
+            signer: ArcSwapOption::empty(),
+        });
         tokio::spawn(vital::task(converse(service, queue, line.clone())));
         Self { witnesses: Mutex::default(), routers: Mutex::default(), words, line }
     }
 
     /// A replica's witness is the router of the next replica on another host, since a host that stalls
     /// takes its own router with it. Every caller has the endpoints in the same order.
-    pub fn update(&self, endpoints: &[Endpoint]) {
+    pub fn update(&self, Callee { endpoints, router_key, .. }: &Callee) {
+        self.line.signer.store(router_key.map(|it| Signer::new(it).into()));
         let router = |Endpoint { task, address, router_port, .. }: &Endpoint| {
             let plain = address.parse().ok().map(|ip| SocketAddr::new(ip, *router_port));
             (*task, (Arc::new((address.clone(), *router_port)), plain))
@@ -84,7 +97,8 @@ impl Lookout {
         let Some((address, plain)) = self.routers.lock().get(&task).cloned() else { return };
         let word = Question::Coordinate(group, notice);
         match self.line.socket.get().zip(plain) {
-            Some((socket, to)) => peers::send_now(socket, to, self.line.nonce, &word),
+            // A full socket drops it, as the network might.
+            Some((socket, to)) => drop(socket.try_send_to(&self.line.datagram(&word), to)),
             None => drop(self.words.try_send((address, word))),
         }
     }
@@ -123,7 +137,7 @@ async fn converse(
     line: Arc<Line>,
 ) {
     loop {
-        let heard = async { Some(peers::receive(line.socket.get()?, Some(line.nonce)).await) };
+        let heard = async { Some(peers::receive(line.socket.get()?, line.nonce).await) };
         let (to, word) = tokio::select! {
             queued = queue.recv() => {
                 let Some((witness, word)) = queued else { return };
@@ -132,7 +146,7 @@ async fn converse(
                 let Some(to) = found.into_iter().flatten().min() else { continue };
                 (to, word)
             }
-            Some((from, _, reply)) = heard => match (reply, service.upgrade()) {
+            Some((from, reply)) = heard => match (reply, service.upgrade()) {
                 (Reply::Cookie(task, cookie), _) => (from, Question::Subscribe { task, cookie }),
                 (Reply::Warning(task, warning), Some(service)) => {
                     service.handle_warning(task, warning);
@@ -159,5 +173,5 @@ async fn say(line: &Line, to: SocketAddr, word: &Question) -> io::Result<()> {
             line.socket.get_or_init(|| opened)
         }
     };
-    peers::send(socket, to, line.nonce, word).await
+    socket.send_to(&line.datagram(word), to).await.map(drop)
 }

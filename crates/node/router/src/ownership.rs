@@ -19,9 +19,9 @@ pub(crate) async fn confirm(peer: SocketAddr, port: u16, owner: &str) -> io::Res
     let (socket, nonce) = (peers::socket_for(peer).await?, rand::random());
     let (question, mut wait) = (Question::Holds { port, owner: owner.into() }, RESEND.0);
     loop {
-        peers::send(&socket, peer, nonce, &question).await?;
-        match timeout(wait, peers::receive(&socket, Some(nonce))).await {
-            Ok((.., Reply::Holds(true))) => return Ok(()),
+        socket.send_to(&peers::datagram(nonce, &question, None), peer).await?;
+        match timeout(wait, peers::receive(&socket, nonce)).await {
+            Ok((_, Reply::Holds(true))) => return Ok(()),
             Ok(_) => return Err(io::Error::other("the task has left its port")),
             Err(_) => wait = (wait * 2).min(RESEND.1),
         }

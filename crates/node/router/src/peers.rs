@@ -1,7 +1,9 @@
 //! What routers say to each other, in UDP datagrams, and how one answers.
 //!
 //! Each datagram begins with a nonce that the asker chose, so that nobody else can pass for the
-//! router that it asked.
+//! router that it asked. Any task can reach the port, so a question that changes how others route ends
+//! with a signature. Routers of 0.6 do not read that far, and since they sign nothing they are told only
+//! whose a port is.
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -9,12 +11,14 @@ use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
 };
 
+use ring::hmac;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tailbound_model::TaskId;
 use tailbound_routing::{
     Advice, Coordinator, GroupKey, Notice, SUBSCRIPTION_LASTS, Testimony, Warning, Witness,
 };
 use tailbound_transport::clock;
+use tailbound_wire::RouterKey;
 use tokio::{net::UdpSocket, time::interval};
 
 use crate::Folder;
@@ -40,7 +44,6 @@ pub(crate) enum Question {
         attempt: u64,
         testimony: Testimony,
     },
-    /// Routers of 0.5.0 cannot read this, and stay silent.
     Coordinate(GroupKey, Notice),
 }
 
@@ -59,44 +62,72 @@ pub(crate) async fn socket_for(peer: SocketAddr) -> io::Result<UdpSocket> {
     UdpSocket::bind((any, 0)).await
 }
 
-pub(crate) async fn send(
-    socket: &UdpSocket,
-    to: SocketAddr,
-    nonce: u64,
-    word: &impl Serialize,
-) -> io::Result<()> {
-    socket.send_to(&tailbound_codec::encode(&(nonce, word)), to).await.map(drop)
+/// Signs datagrams, and checks them.
+pub(crate) struct Signer(hmac::Key);
+
+impl Signer {
+    pub fn new(key: RouterKey) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, &key.0))
+    }
+
+    fn has_signed(&self, datagram: &[u8]) -> bool {
+        (datagram.split_last_chunk::<{ ring::digest::SHA256_OUTPUT_LEN }>())
+            .is_some_and(|(signed, signature)| hmac::verify(&self.0, signed, signature).is_ok())
+    }
 }
 
-/// The same, but a full socket drops it.
-pub(crate) fn send_now(socket: &UdpSocket, to: SocketAddr, nonce: u64, word: &Question) {
-    let _as_if_lost = socket.try_send_to(&tailbound_codec::encode(&(nonce, word)), to);
+pub(crate) fn datagram(nonce: u64, word: &impl Serialize, signer: Option<&Signer>) -> Vec<u8> {
+    let mut datagram = tailbound_codec::encode(&(nonce, word));
+    if let Some(Signer(key)) = signer {
+        datagram.extend_from_slice(hmac::sign(key, &datagram).as_ref());
+    }
+    datagram
 }
 
-/// The next datagram that can be read, with its sender and its nonce, which must be any `wanted` one.
-pub(crate) async fn receive<T: DeserializeOwned>(
+/// The next reply that has this `nonce`, with its sender.
+pub(crate) async fn receive(socket: &UdpSocket, nonce: u64) -> (SocketAddr, Reply) {
+    let (from, _, reply) = next(socket, |_, found, _: &Reply| found == nonce).await;
+    (from, reply)
+}
+
+/// The next datagram that can be read and `is_heeded`, with its sender and its nonce.
+async fn next<T: DeserializeOwned>(
     socket: &UdpSocket,
-    wanted: Option<u64>,
+    mut is_heeded: impl FnMut(&[u8], u64, &T) -> bool,
 ) -> (SocketAddr, u64, T) {
     let mut datagram = [0; DATAGRAM_BYTES];
     loop {
         if let Ok((length, from)) = socket.recv_from(&mut datagram).await
             && let Ok((nonce, word)) = tailbound_codec::decode(&datagram[..length])
-            && wanted.is_none_or(|wanted| wanted == nonce)
+            && is_heeded(&datagram[..length], nonce, &word)
         {
             return (from, nonce, word);
         }
     }
 }
 
+/// Whether a router sent `datagram`. The key that was `known` is read again only if that says no. With no
+/// key the servers are of release 0.6, and no router signs.
+fn is_from_router(datagram: &[u8], known: &mut Option<Signer>, folder: &Folder) -> bool {
+    known.as_ref().is_some_and(|it| it.has_signed(datagram))
+        || folder.key().is_ok_and(|key| {
+            *known = key.map(Signer::new);
+            known.as_ref().is_none_or(|it| it.has_signed(datagram))
+        })
+}
+
 /// Answers other routers. Whose a port is comes from the folder as it is at that moment.
 pub(crate) async fn answer(socket: UdpSocket, folder: Folder) {
-    let (mut witness, cookies) = (Witness::default(), RandomState::new());
+    let (mut witness, cookies, mut signer) = (Witness::default(), RandomState::new(), None);
     let mut coordinator = Coordinator::default();
     let mut sweeps = interval(SUBSCRIPTION_LASTS / 3);
     loop {
+        let is_heeded = |datagram: &[u8], _, question: &Question| {
+            matches!(question, Question::Holds { .. })
+                || is_from_router(datagram, &mut signer, &folder)
+        };
         let (from, nonce, question) = tokio::select! {
-            received = receive(&socket, None) => received,
+            received = next(&socket, is_heeded) => received,
             _ = sweeps.tick() => {
                 witness.sweep(clock::now());
                 coordinator.sweep(clock::now());
@@ -128,7 +159,7 @@ pub(crate) async fn answer(socket: UdpSocket, folder: Folder) {
             }
         };
         for (to, nonce) in told {
-            let _as_if_lost = send(&socket, to, nonce, &reply).await;
+            let _as_if_lost = socket.send_to(&datagram(nonce, &reply, None), to).await;
         }
     }
 }

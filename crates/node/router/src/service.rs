@@ -87,7 +87,7 @@ impl Service {
 
     pub fn update(&self, callee: Callee) {
         self.meter.lock().update(&callee);
-        self.lookout.update(&callee.endpoints);
+        self.lookout.update(&callee);
         self.dispatch.update(&callee);
         let counted = callee.counted.as_ref().map(Patterns::new);
         let counts_served =

@@ -30,6 +30,7 @@ impl Ledger {
             sources: Vec::new(),
             roll_call: 0,
             freeze_batch: false,
+            router_key: None,
             volume_disk: None,
         });
         assignment.version.index = self.published.len() as u64 + 1;

@@ -157,6 +157,7 @@ impl Host {
             tasks: (first..).map(TaskId).zip(tasks.iter().copied().cloned()).collect(),
             roll_call: self.roll_call,
             freeze_batch: false,
+            router_key: None,
             volume_disk: None,
         });
         self.wait(0)

@@ -18,7 +18,7 @@ use hyper_util::{
 };
 use tailbound_model::{JobKey, Protocol, TaskId};
 use tailbound_router::{Folder, Sockets, Threads};
-use tailbound_wire::{Callee, Endpoint};
+use tailbound_wire::{Callee, Endpoint, RouterKey};
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -67,7 +67,9 @@ impl Rig {
         let address = (folder.add_job(&JobKey::clone(&job).into()), sockets.port().unwrap()).into();
         let idempotent = vec!["GET /*".into(), "/again".into()];
         let target = Some(Duration::from_millis(40));
-        let callee = Callee { protocol, idempotent, target, ..Callee::default() };
+        let router_key = Some(RouterKey([7; 32]));
+        folder.set_key(router_key).unwrap();
+        let callee = Callee { protocol, idempotent, target, router_key, ..Callee::default() };
         Self {
             worker: start_worker(&sockets, &folder),
             folder,

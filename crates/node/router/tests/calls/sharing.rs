@@ -16,6 +16,7 @@ use hyper_util::{
     server::conn::auto,
 };
 use tailbound_model::Protocol;
+use tailbound_wire::RouterKey;
 use tokio::{net::UdpSocket, sync::watch, time::sleep};
 
 use crate::rig::{Rig, echo, text};
@@ -70,10 +71,30 @@ async fn a_burst_of_small_calls_shares_one_connection() {
     assert_eq!(opened.load(Relaxed), 1);
 }
 
+const ROUTERS: usize = 24;
+
 #[tokio::test]
 async fn quiet_callers_avoid_a_stall_that_others_have_met() {
-    const ROUTERS: usize = 24;
+    // A witness with no key reads datagrams as one of release 0.6 does.
+    for witness in [Some(RouterKey([7; 32])), None] {
+        let trapped = trapped_by_a_stall(witness, Some(RouterKey([7; 32]))).await;
+        assert!((2..=ROUTERS / 2).contains(&trapped), "{trapped}");
+    }
+}
+
+#[tokio::test]
+async fn callers_without_the_key_are_routed_but_steer_nobody() {
+    for callers in [None, Some(RouterKey([8; 32]))] {
+        let trapped = trapped_by_a_stall(Some(RouterKey([7; 32])), callers).await;
+        assert!(trapped > ROUTERS / 2, "{trapped}");
+    }
+}
+
+/// How many routers lose a request to a replica that stalls, if they and its witness have these keys.
+async fn trapped_by_a_stall(witness: Option<RouterKey>, callers: Option<RouterKey>) -> usize {
     let (mut host, trapped) = (Rig::new(Protocol::Http), Arc::new(AtomicUsize::new(0)));
+    host.folder.set_key(witness).unwrap();
+    host.callee.router_key = callers;
     let (counted, (stall, is_stalled)) = (trapped.clone(), watch::channel(false));
     host.replica(move |_| {
         let mut is_stalled = is_stalled.clone();
@@ -109,5 +130,5 @@ async fn quiet_callers_avoid_a_stall_that_others_have_met() {
             sleep(host.callee.target.unwrap() * 2).await;
         }
     }
-    assert!((2..=ROUTERS / 2).contains(&trapped.load(Relaxed)), "{trapped:?}");
+    trapped.load(Relaxed)
 }
