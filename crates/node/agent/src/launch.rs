@@ -178,7 +178,7 @@ impl Launcher {
             container: None,
             delivery: Delivery::new((folder, task), template, |text| expand(text, &in_files)),
             is_held: false,
-            secrets: assignment.secrets.values().cloned().collect(),
+            secrets: crate::logs::with_quoted(assignment.secrets.values()),
         }
     }
 }

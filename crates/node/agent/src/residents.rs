@@ -26,7 +26,7 @@ use crate::{
     folder::{self, Folder},
     keeper::{self, Aftermath, Launch},
     launch::{self, Launcher},
-    logs::Retention,
+    logs::{self, Retention},
     ports::{Claim, PortRange},
     probe::Owner,
     record::Record,
@@ -489,7 +489,14 @@ impl Residents {
         }
         let suspect = exit == Exit::Code(1) && self.is_container(task);
         let failure = suspect.then(|| container::failure(&self.folder, task)).flatten();
-        failure.map_or(exit, Exit::NotStarted)
+        match (failure.map_or(exit, Exit::NotStarted), self.residents.get(&task)) {
+            // It may quote the command or a variable, with the secrets filled in.
+            (Exit::NotStarted(reason), Some(resident)) => Exit::NotStarted(logs::masked(
+                &reason,
+                resident.record.memo.assignment.secrets.values(),
+            )),
+            (exit, _) => exit,
+        }
     }
 
     /// Asks the task's command to stop. It alone knows when its workers have finished.

@@ -123,6 +123,26 @@ async fn a_job_and_an_exec_in_it_see_only_that_jobs_arguments() {
     assert_eq!(run(cluster.command().args(["exec", "first", "--", "perl", "-e", look])), b"first");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_that_fails_shows_no_secret_of_its_command_or_its_path() {
+    let (cluster, image) = (common::start(small_config(1)).await, perl_image(|_| ()));
+    let secret = tailbound_model::Secret::new("hunter\"2\\x");
+    cluster.client().set_secret("pw", secret).await.unwrap();
+    let command = "command = ['app --password ${secret.PW}']";
+    for (name, fields) in [
+        ("bare", command.to_owned()),
+        ("path", "command = ['app']\nenv = { PATH = '/${secret.PW}' }".to_owned()),
+        ("image", format!("{command}\nimage = '{}'", image.0)),
+    ] {
+        common::submit(&cluster, &format!("name = '{name}'\nsecrets = {{ PW = 'pw' }}\n{fields}"))
+            .await;
+        let is_told = |it: &String| it.contains("[secret]") || it.contains("hunter");
+        let task = task_where(&cluster, name, |it| it.reason.as_ref().is_some_and(is_told)).await;
+        assert!(!task.reason.unwrap().contains("hunter"), "{name}");
+    }
+    assert!(!logs_with(&cluster, "image", "--password").await.contains("hunter"));
+}
+
 #[tokio::test]
 async fn a_job_reads_no_key_of_its_agent_or_of_another_job() {
     let (add_key, keyctl) = (libc::SYS_add_key, libc::SYS_keyctl);

@@ -17,7 +17,7 @@ use std::{
 pub use answer::answer;
 use nuls::mend;
 pub use nuls::mend_all;
-pub use redact::{Held, Redactor};
+pub use redact::{Held, Redactor, masked, with_quoted};
 pub use retention::Retention;
 use tailbound_hierarchy::LogChunk;
 use tailbound_model::Memory;

@@ -1,4 +1,4 @@
-//! Keeps a task's secrets out of its log.
+//! Keeps a task's secrets out of its log, and out of the reasons for which it did not start.
 
 use std::{
     cell::RefCell,
@@ -7,6 +7,7 @@ use std::{
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use serde::{Deserialize, Serialize};
+use tailbound_model::Secret;
 
 const MASK: &[u8] = b"[secret]";
 /// So much of each secret is in the search table, which takes about 18 bytes for each of those.
@@ -54,6 +55,22 @@ impl Secrets {
             bytes[start..].starts_with(text).then_some((start, start + text.len()))
         })
     }
+}
+
+/// Each secret, and the form that it has between quotes if that is another, as in runc's errors.
+pub fn with_quoted<'a>(secrets: impl Iterator<Item = &'a Secret>) -> Vec<Secret> {
+    let forms = secrets.flat_map(|secret| {
+        let (plain, quoted) = (secret.expose().trim(), format!("{:?}", secret.expose().trim()));
+        let inner = Some(&quoted[1..quoted.len() - 1]).filter(|it| *it != plain);
+        [Some(secret.clone()), inner.map(Secret::new)]
+    });
+    forms.flatten().collect()
+}
+
+/// Masks `secrets` in a text that others may read.
+pub fn masked<'a>(text: &str, secrets: impl Iterator<Item = &'a Secret>) -> String {
+    let mut redactor = Redactor::new(with_quoted(secrets).iter().map(Secret::expose));
+    String::from_utf8_lossy(&[redactor.feed(text.as_bytes()), redactor.finish()].concat()).into()
 }
 
 /// Masks secrets in a stream, wherever the reads happen to split it.
