@@ -96,6 +96,7 @@ pub const ADDED: &[Added] = &[
     (4, "Team", "origin"),
     (4, "ClusterChange", "NoteGateway"),
     (4, "Ledger", "gateways"),
+    (4, "Holdings", "bare"),
 ];
 
 /// The version of this program.

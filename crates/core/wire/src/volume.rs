@@ -141,6 +141,9 @@ pub struct Holdings {
     /// Where the disk that holds `parent` is mounted. Earlier releases did not say.
     #[serde(default)]
     pub mount_point: String,
+    /// Those that are empty and have nothing mounted on them, and so may be waiting for their disks.
+    #[serde(default)]
+    pub bare: Vec<VolumeId>,
 }
 
 /// Where a host last said that it keeps its volumes.

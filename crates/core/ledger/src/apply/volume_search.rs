@@ -33,6 +33,7 @@ impl Ledger {
         if is_first && self.cluster_version() >= 3 {
             self.recovery.first_report.get_or_insert(self.stamp.steady);
         }
+        let is_searching = is_first || self.awaits_resume();
         let report = self.volumes.reports.entry(host).or_default();
         if !held.parent.is_empty() {
             (report.parent, report.mount_point) =
@@ -46,6 +47,10 @@ impl Ledger {
         if !held.cluster.is_empty() {
             self.volumes.marks.insert(held.cluster.clone());
         }
+        // Its name may be all that tells of a replica's latest data.
+        for id in held.bare.iter().filter(|_| is_searching) {
+            self.take_in((host, id), held);
+        }
         let mut news = Vec::new();
         for volume in self.volumes.on(host).cloned().collect::<Vec<_>>() {
             let used_in = last_use(held, &volume.id);
@@ -56,7 +61,7 @@ impl Ledger {
         }
         for id in held.volumes.iter().rev() {
             let is_news = self.take_in((host, id), held) || news.contains(id);
-            if is_news && (is_first || self.awaits_resume()) {
+            if is_news && is_searching {
                 self.take_if_latest((host, id), held);
             }
         }

@@ -864,6 +864,22 @@ fn a_newer_copy_that_turns_up_late_replaces_only_a_home_that_has_not_been_used_s
 }
 
 #[test]
+fn an_empty_mount_point_of_a_later_folder_holds_up_a_resume_and_of_a_known_one_does_not() {
+    for is_later in [true, false] {
+        let (mut world, first) = on_h1();
+        stop(&mut world);
+        world.run(2);
+        world.ledger.begin_epoch(1);
+        let bare = vec![if is_later { later(&first) } else { first.clone() }];
+        report(&mut world, "h1", |world| Holdings { bare, ..holding(world, &[]) });
+        ["h2", "h3"].into_iter().for_each(|host| has(&mut world, host, &[]));
+        let doubt = world.ledger.doubt_of_search().unwrap_or_default();
+        assert_eq!(doubt.contains("may be newer"), is_later, "{doubt}");
+        assert_eq!(home(&world), first);
+    }
+}
+
+#[test]
 fn a_new_authority_knows_the_old_ones_folders_and_asks_about_a_strangers() {
     for (mark, role) in [("own", Home), ("stranger", Spare)] {
         let mut world = World::new(1, 4.0);

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io::{self, ErrorKind, Read},
     os::unix::{
         ffi::OsStrExt,
         fs::{MetadataExt, OpenOptionsExt},
@@ -41,24 +41,26 @@ pub fn folder_id(folder: &Path) -> io::Result<FolderId> {
     Ok(FolderId { born: born.filter(|it| !it.is_zero()), inode })
 }
 
-/// Lists a volume, unless it has more than `most` entries or some cannot be read. This opens no file, and
+/// Lists a volume, unless it has more than `most` entries or its disk fails. This opens no file, and
 /// takes no more memory for a larger volume.
 ///
-/// Of a mount inside the volume only its presence counts: it may be a share that others write to.
+/// Of a mount inside the volume only its presence counts: it may be a share that others write to. So it is
+/// with a folder that is [out of reach](in_reach).
 pub fn list(volume: &Path, most: usize) -> Option<Listing> {
     let (mut listing, mut left) = (Listing::default(), most.checked_sub(1)?);
     let mut entries = walk(WalkDir::new(volume).min_depth(1));
     while let Some(entry) = entries.next() {
         left = left.checked_sub(1)?;
-        let (entry, mut facts) = (entry.ok()?, Context::new(&SHA256));
-        let kind = entry.file_type();
-        let is_mount = kind.is_dir() && crate::tree::is_mount_point(entry.path()).ok()?;
+        let Some(entry) = in_reach(entry).ok()? else { continue };
+        let (kind, mut facts) = (entry.file_type(), Context::new(&SHA256));
+        let is_mount = kind.is_dir()
+            && in_reach(crate::tree::is_mount_point(entry.path())).ok()? == Some(true);
         facts.update(entry.path().strip_prefix(volume).ok()?.as_os_str().as_bytes());
         facts.update(&[0, kind.is_dir().into(), is_mount.into()]);
         if is_mount {
             entries.skip_current_dir();
         } else if kind.is_file() {
-            let found = entry.metadata().ok()?;
+            let Some(found) = in_reach(entry.metadata()).ok()? else { continue };
             for number in [found.len(), found.mtime() as u64, found.mtime_nsec() as u64] {
                 facts.update(&number.to_be_bytes());
             }
@@ -72,6 +74,18 @@ pub fn list(volume: &Path, most: usize) -> Option<Listing> {
         listing.digest = listing.digest.wrapping_add(digest);
     }
     Some(listing)
+}
+
+/// `None` if the task has closed the entry to the agent, or nested it deeper than a path can name.
+fn in_reach<T>(read: Result<T, impl Into<io::Error>>) -> io::Result<Option<T>> {
+    match read.map_err(Into::into) {
+        Err(it)
+            if matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidFilename) =>
+        {
+            Ok(None)
+        }
+        read => read.map(Some),
+    }
 }
 
 /// The SHA-256 of every path, type, permission, link target and byte in a volume.

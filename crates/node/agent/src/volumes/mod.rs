@@ -461,6 +461,10 @@ impl Volumes {
         holdings.used_in = uses.filter(|(_, epoch)| *epoch > 0).collect();
         holdings.deleted =
             Vec::from_iter(doomed.iter().filter(|id| !volumes.contains(id)).cloned());
+        let is_mounted = |id: &VolumeId| tree::is_mount_point(&parent.join(id.to_string()));
+        let unmounted =
+            bare.iter().filter(|id| !doomed.contains(id) && !matches!(is_mounted(id), Ok(true)));
+        holdings.bare = unmounted.cloned().collect();
         if !holdings.deleted.is_empty() {
             // The servers will forget them, so no power cut may bring them back.
             for folder in bare.iter().map(|id| parent.join(id.to_string())).chain([parent.into()]) {

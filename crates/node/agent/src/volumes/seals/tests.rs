@@ -114,6 +114,21 @@ fn any_loss_after_a_stop_waits_for_an_operator() {
 }
 
 #[test]
+fn a_folder_that_cannot_be_listed_hides_no_loss_beside_it() {
+    let deep = "mkdir -p db/data/$(for n in $(seq 22); do printf %0200d/ 0; done)";
+    for hiding in ["mkdir -m 0 db/data/work", deep] {
+        let mut host = Host::running();
+        host.run(hiding);
+        host.stop();
+        host.launch().unwrap();
+        host.stop();
+        host.run("rm db/data/b");
+        assert!(host.launch().unwrap_err().contains("files have changed"));
+        host.run("chmod -R u+rwx db; rm -r db");
+    }
+}
+
+#[test]
 fn a_volume_that_its_task_emptied_before_it_ended_passes_and_a_later_or_older_loss_does_not() {
     let empty = "rm -r db/data/*";
     for (before, after, starts) in [
