@@ -221,7 +221,8 @@ async fn displaced_batch_work_saves_and_is_dead_before_committed_work_starts() {
         .await;
     eventually("the batch task", async || scratch.lines("batch").pop()).await;
 
-    let script = "[ -e /proc/$(cat $S/batch) ] && echo crowded || echo alone; exec sleep 600";
+    let script = "kill -0 $(cat $S/batch) 2>&1 | grep -q 'No such' && echo alone || echo crowded; \
+                  exec sleep 600";
     scratch.submit(&cluster, "cache", script, "class = 'reserved'\nmemory = '700MiB'").await;
     assert_eq!(logs_with(&cluster, "cache", "\n").await, "alone\n");
     logs_with(&cluster, "batch", "saved").await;
