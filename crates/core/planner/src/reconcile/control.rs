@@ -70,40 +70,47 @@ fn earlier<'a>(job: &'a Job, control: &Replica) -> impl Iterator<Item = &'a Rele
 }
 
 impl Planner {
-    /// Takes the next step in the trial of a program that has rolled out.
-    pub(super) fn try_program(
+    /// Starts a control, if there is a case against the program that one could settle, and one can run.
+    pub(super) fn call_control(
         &mut self,
         survey: &Survey,
         transaction: &mut Transaction,
         roster: &Roster,
-    ) {
+    ) -> bool {
+        let first = candidates(roster.job).next().filter(|_| roster.is_suspected(survey));
+        first.is_some_and(|it| self.start_control(survey, transaction, roster.job, it))
+    }
+
+    fn start_control(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        job: &Job,
+        release: &Release,
+    ) -> bool {
+        let reason = format!(
+            "a control: it runs version {}, to show whether version {} is at fault",
+            release.version, job.current.version
+        );
+        grant_control(survey, &mut self.rng, transaction, (job, release), reason)
+    }
+
+    /// Ends or replaces a control that has shown what it can. The error is the evidence against the program.
+    pub(super) fn tend_control(
+        &mut self,
+        survey: &Survey,
+        transaction: &mut Transaction,
+        roster: &Roster,
+        control: &Replica,
+    ) -> Result<(), String> {
         let (job, version) = (roster.job.id, roster.job.current.version);
-        let mut start = |transaction: &mut Transaction, release: Option<&Release>| {
-            release.is_some_and(|it| {
-                let reason = format!(
-                    "a control: it runs version {}, to show whether version {version} is at fault",
-                    it.version
-                );
-                grant_control(survey, &mut self.rng, transaction, (roster.job, it), reason)
-            })
-        };
-        let Some(control) = &roster.control else {
-            let first = candidates(roster.job).next();
-            if !(first.is_some() && roster.is_suspected(survey) && start(transaction, first)) {
-                roster.end_of_trial(survey).into_iter().for_each(|it| step(transaction, it));
-            }
-            return;
-        };
+        let mut start = |it| self.start_control(survey, transaction, roster.job, it);
         let reason = match roster.finding(survey, control) {
-            Finding::NothingYet => return,
-            Finding::Guilty(failure) => {
-                let change = RolloutChange::FailWatch { job, version, failure };
-                return step(transaction, Change::Rollout(change));
-            }
-            Finding::AsBad if start(transaction, earlier(roster.job, control).next()) => {
+            Finding::Guilty(evidence) => return Err(evidence),
+            Finding::AsBad if earlier(roster.job, control).next().is_some_and(&mut start) => {
                 "an earlier program takes over as the control"
             }
-            Finding::AsBad => return,
+            Finding::NothingYet | Finding::AsBad => return Ok(()),
             Finding::Over(reason, watch) => {
                 if watch != roster.evidence.watch {
                     let (scores, watch) = (roster.evidence.scores(), Some(watch.into()));
@@ -116,6 +123,7 @@ impl Planner {
         let (task, afterwards) = (control.task.reference(), Afterwards::Nothing);
         let stop = JobChange::StopTask { task, afterwards, reason: reason.into() };
         step(transaction, Change::Job(stop));
+        Ok(())
     }
 }
 

@@ -72,20 +72,23 @@ fn can_be_heard(survey: &Survey, job: &Job) -> bool {
 }
 
 impl Planner {
-    /// Takes the next step in the job's hearing, if it has one or should.
+    /// Takes the next step in the job's hearing, if it has one or should. The error is the evidence
+    /// against the program.
     pub(super) fn hear_callers(
         &mut self,
         survey: &Survey,
         transaction: &mut Transaction,
         roster: &Roster,
-    ) {
+    ) -> Result<(), String> {
         let (job, first) = (roster.job, roster.job.current.watch().first);
         let begun = || {
             let witnesses = can_be_heard(survey, job).then(|| survey.witnesses(job))?;
             Some(Hearing { first, witnesses, inquiry: None })
         };
         let hearing = job.hearing().cloned().or_else(begun);
-        let Some(mut hearing) = hearing.filter(|it| !it.witnesses.is_empty()) else { return };
+        let Some(mut hearing) = hearing.filter(|it| !it.witnesses.is_empty()) else {
+            return Ok(());
+        };
         if self.hearings.get(&job.id).is_none_or(|it| it.first != first) {
             self.hearings.retain(|id, _| survey.ledger.job(*id).and_then(Job::hearing).is_some());
             self.hearings.insert(job.id, Tally { first, ..Tally::default() });
@@ -100,17 +103,13 @@ impl Planner {
             None
         };
         let hearing = Some(hearing).filter(|it| !it.witnesses.is_empty());
-        let change = match finding.transpose() {
-            Err(failure) if job.current.watch().since.is_none() => {
-                RolloutChange::Settle { job: id, version, failure: Some(failure) }
-            }
-            Err(failure) => RolloutChange::FailWatch { job: id, version, failure },
-            Ok(_) if hearing.as_ref() == job.hearing() => return,
-            Ok(acquittal) => {
-                RolloutChange::Hear { job: id, version, hearing: hearing.map(Arc::new), acquittal }
-            }
-        };
-        step(transaction, Change::Rollout(change));
+        let acquittal = finding.transpose()?;
+        if hearing.as_ref() != job.hearing() {
+            let hearing = hearing.map(Arc::new);
+            let change = RolloutChange::Hear { job: id, version, hearing, acquittal };
+            step(transaction, Change::Rollout(change));
+        }
+        Ok(())
     }
 }
 

@@ -14,6 +14,7 @@ mod depend;
 mod every_host;
 mod habits;
 mod hearing;
+mod judgement;
 mod lives;
 mod overbooked;
 mod precedence;
@@ -159,8 +160,8 @@ impl Planner {
         }
         if rollout::is_to_be_undone(survey, job) {
             stuck = self.undo(survey, transaction, roster);
-        } else if !self.prove(survey, transaction, roster) {
-            self.steer_rollout(survey, transaction, roster);
+        } else {
+            self.judge(survey, transaction, roster);
         }
         if transaction.is_empty() {
             stuck = stuck.or(self.promote_if_good(survey, transaction, roster).err());

@@ -8,7 +8,7 @@ use tailbound_ledger::{
 use tailbound_model::{Origin, Profile, Shape, grouped};
 use tailbound_wire::{TestEnd, TestResult};
 
-use super::{roster::Roster, step};
+use super::{judgement::Fault, roster::Roster, step};
 use crate::{
     Planner, Survey,
     admit::resize,
@@ -21,17 +21,17 @@ const DEADLINE: Duration = Duration::from_secs(600);
 
 impl Planner {
     /// Orders the test, and acts on its result. Returns whether the rollout must wait for it.
-    pub(super) fn prove(
+    pub(super) fn run_load_test(
         &mut self,
         survey: &Survey,
         transaction: &mut Transaction,
         roster: &Roster,
-    ) -> bool {
-        let (job, version) = (roster.job, roster.job.current.version);
+    ) -> Result<bool, Fault> {
+        let job = roster.job;
         // A first version that has failed is tested all the same, if it comes up after all.
         let is_first = job.stable().is_none() && !roster.has_outdated();
         if !job.current.untested || job.rollout == Rollout::Failed && !is_first {
-            return false;
+            return Ok(false);
         }
         let present = || roster.newest().filter(|it| it.host.standing == Standing::Present);
         let under_test = present().find_map(|it| match it.task.trial.as_ref()? {
@@ -56,22 +56,16 @@ impl Planner {
             _ => {
                 // The host with the most room gives the most telling test.
                 let ready = present().filter(|it| it.task.passes_checks(it.host));
-                let Some(chosen) = ready.max_by_key(|it| it.host.free().cpu) else { return false };
+                let Some(chosen) = ready.max_by_key(|it| it.host.free().cpu) else {
+                    return Ok(false);
+                };
                 step(transaction, Change::Rollout(RolloutChange::Drive(chosen.task.reference())));
                 None
             }
         };
-        if failure.is_some() {
-            step(
-                transaction,
-                Change::Rollout(RolloutChange::Settle { job: job.id, version, failure }),
-            );
-            if is_first {
-                // It has nothing to go back to, and must not keep room for a promise that was not made.
-                step(transaction, Change::Job(JobChange::StopJob(job.id)));
-            }
-        }
-        true
+        failure
+            .map(if is_first { Fault::FirstPromise } else { Fault::Version })
+            .map_or(Ok(true), Err)
     }
 
     /// Sizes the version by its test and publishes it, or says why its promise cannot be kept.

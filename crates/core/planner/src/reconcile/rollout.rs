@@ -1,84 +1,39 @@
-//! Decides when a version has rolled out, or has failed and is undone.
+//! Finds the replicas that fail a rollout, tries them elsewhere, and undoes a version that has failed.
 
 use tailbound_ledger::{
-    Afterwards, Change, Intent, Job, JobChange, Reason, Release, Rollout, RolloutChange, Standing,
-    Transaction,
+    Afterwards, Change, Intent, Job, JobChange, Reason, Release, Rollout, Standing, Transaction,
 };
 
 use super::{
+    judgement::Fault,
     roster::Roster,
     step,
     verdict::{DEADLINE, Verdict, deadline, is_heard, is_new_program},
 };
 use crate::{
-    CanaryState, Planner, Survey,
+    Planner, Survey,
     admit::count_kept,
     measured::Replica,
     placement::{Opening, Urgency, grant_openings},
 };
 
 impl Planner {
-    pub(super) fn steer_rollout(
+    /// The fault of a program that has just rolled out, if a replica dies too soon.
+    pub(super) fn find_stillbirth(
         &mut self,
         survey: &Survey,
         transaction: &mut Transaction,
         roster: &Roster,
-    ) {
-        let job = roster.job;
-        let settle = |failure| {
-            Change::Rollout(RolloutChange::Settle {
-                job: job.id,
-                version: job.current.version,
-                failure,
-            })
+    ) -> Option<Fault> {
+        let lone = roster.stillborn(survey).filter(|_| roster.control.is_none());
+        let Some((replica, evidence)) = lone else {
+            self.retry_replacement(survey, transaction, roster);
+            return None;
         };
-        self.hear_callers(survey, transaction, roster);
-        if transaction.is_empty() {
-            self.try_program(survey, transaction, roster);
-        }
-        if !transaction.is_empty() {
-            return;
-        }
-        let failure = match job.rollout {
-            Rollout::Complete => {
-                let lone = roster.stillborn(survey).filter(|_| roster.control.is_none());
-                let Some((replica, failure)) = lone else {
-                    return self.retry_replacement(survey, transaction, roster);
-                };
-                let may_move = roster.holders.len() > 2 && !has_moved(job);
-                if may_move
-                    && self.try_elsewhere(survey, transaction, job, (replica, failure.clone()))
-                {
-                    return;
-                }
-                let (job, version) = (job.id, job.current.version);
-                let change = RolloutChange::FailWatch { job, version, failure };
-                return step(transaction, Change::Rollout(change));
-            }
-            _ if roster.is_rolled_out(survey) => return step(transaction, settle(None)),
-            // A scale or a restart would fail for the same cause, which the control has yet to show.
-            _ if roster.control.is_some() => None,
-            Rollout::Rolling | Rollout::RollingBack => {
-                let worse = survey.canary_verdict(job).filter(|it| it.state == CanaryState::Worse);
-                let failure = worse.map(|it| it.reason);
-                failure
-                    .or_else(|| self.find_failure(survey, transaction, roster))
-                    .or_else(|| unplaced(survey, roster))
-            }
-            Rollout::Failed => None,
-        };
-        if let Some(evidence) = failure {
-            let mut outgoing = roster.outgoing();
-            let kept = outgoing.find(|(it, cause)| *cause == Reason::ScaledDown && it.is_ready());
-            let advice = kept.map(|(Replica { task, host, .. }, _)| {
-                format!(
-                    "; task {} serves in its stead, and if that must end first, drain {}",
-                    task.id,
-                    host.name()
-                )
-            });
-            step(transaction, settle(Some(evidence + &advice.unwrap_or_default())));
-        }
+        let moved = roster.holders.len() > 2
+            && !has_moved(roster.job)
+            && self.try_elsewhere(survey, transaction, roster.job, (replica, evidence.clone()));
+        (!moved).then_some(Fault::Program(evidence))
     }
 
     /// Puts the last good version back. If that lacks room, it frees what it can, and returns why.
@@ -123,7 +78,7 @@ impl Planner {
 
     /// The evidence that the version is bad. A lone failure among healthy replicas may be its host's
     /// fault, so that replica is first tried once on another host.
-    fn find_failure(
+    pub(super) fn find_failure(
         &mut self,
         survey: &Survey,
         transaction: &mut Transaction,
@@ -189,6 +144,17 @@ impl Planner {
     }
 }
 
+impl Roster<'_> {
+    /// A clause for a failed scale, on how to end a replica that was kept to serve.
+    pub(super) fn advice(&self) -> Option<String> {
+        let mut outgoing = self.outgoing();
+        let (Replica { task, host, .. }, _) =
+            outgoing.find(|(it, cause)| *cause == Reason::ScaledDown && it.is_ready())?;
+        let (id, host) = (task.id, host.name());
+        Some(format!("; task {id} serves in its stead, and if that must end first, drain {host}"))
+    }
+}
+
 /// Whether a replica of the present version has been moved.
 fn has_moved(job: &Job) -> bool {
     job.moved.is_some_and(|moved| moved >= job.declared)
@@ -228,7 +194,7 @@ pub(crate) fn is_to_be_undone(survey: &Survey, job: &Job) -> bool {
 }
 
 /// The evidence that a best-effort version finds no host for a replica that the last one had.
-fn unplaced(survey: &Survey, roster: &Roster) -> Option<String> {
+pub(super) fn unplaced(survey: &Survey, roster: &Roster) -> Option<String> {
     let (job, had) = (roster.job, roster.job.stable()?.replicas);
     let waiting = job
         .queue()

@@ -1,9 +1,10 @@
 //! Watches a program that has rolled out, until it is proved or turns out worse than the one before.
 
-use tailbound_ledger::{Change, Intent, Job, Proof, Release, Rollout, RolloutChange, Transaction};
+use tailbound_ledger::{Intent, Job, Proof, Release, Rollout, Transaction};
 use tailbound_model::grouped;
 
 use super::{
+    judgement::Fault,
     roster::Roster,
     verdict::{is_heard, is_up_to_date, stays_down},
 };
@@ -60,33 +61,22 @@ impl Roster<'_> {
         early.or_else(|| self.late_crashes(survey))
     }
 
-    /// The change that fails a program with no control, if it has turned out worse since its rollout.
-    pub(super) fn end_of_trial(&self, survey: &Survey) -> Option<Change> {
-        let (job, ledger) = (self.job, survey.ledger);
-        let (id, version) = (job.id, job.current.version);
+    /// The fault of a program with no control, if it has turned out worse since its rollout.
+    pub(super) fn fault_since_rollout(&self, survey: &Survey) -> Option<Fault> {
+        let job = self.job;
         let is_unexcused = |_: &String| !survey.excuses_crashes(job);
-        if let Some(failure) = self.early_crashes(survey).filter(is_unexcused) {
-            return Some(Change::Rollout(match (ledger.cluster_version(), job.rollout) {
+        if let Some(evidence) = self.early_crashes(survey).filter(is_unexcused) {
+            return Some(match (survey.ledger.cluster_version(), job.rollout) {
                 (1, _) | (_, Rollout::Complete) if !self.is_new_template(survey) => {
-                    RolloutChange::Settle { job: id, version, failure: Some(failure) }
+                    Fault::Version(evidence)
                 }
-                _ => RolloutChange::FailWatch { job: id, version, failure },
-            }));
+                _ => Fault::Program(evidence),
+            });
         }
         self.can_go_back().then_some(())?;
         let crashes = || self.late_crashes(survey).filter(is_unexcused);
-        let failure = self.worse_requests().or_else(crashes)?;
-        Some(Change::Rollout(match job.has_volumes() {
-            true => {
-                let failure = format!(
-                    "{failure}; it runs on, since it may have changed its volumes. To go back, run \
-                     `tailbound rollback {}`",
-                    job.name()
-                );
-                RolloutChange::Condemn { job: id, version, failure }
-            }
-            false => RolloutChange::FailWatch { job: id, version, failure },
-        }))
+        let evidence = self.worse_requests().or_else(crashes);
+        evidence.map(if job.has_volumes() { Fault::ProgramWithData } else { Fault::Program })
     }
 
     /// Whether the failure of its replicas is that of a new program, and not only of a restart.
