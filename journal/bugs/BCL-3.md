@@ -17,11 +17,9 @@
 
 **Tests.** `outcomes::no_command_passes_a_version_that_dies_seconds_after_each_start` on real processes. In the planner, `the_silence_of_no_replicas_host_counts_as_life`, and the good case in `a_healthy_version_succeeds_and_so_does_a_worker_that_is_restarted_after_each_spell`.
 
-**Cost and limits.** Without a check, `wait` and the `--wait` of `scale`, `restart`, `rollback` and `promote` take about 8 s longer. `rollout.state` still turns `complete` after 2 s, so API clients must read `/outcome`.
+**Cost and limits.** Without a check, `wait` and the `--wait` of `scale`, `restart`, `rollback` and `promote` take about 8 s longer.
 The host times a finished life: see [VOU-1](VOU-1.md).
 
-We did not make `rollout.state` follow the outcome. The promise checker and the benchmark of the API wait for `complete` on services with no check, so each wait would grow by 8 s, and with it the checker's timing.
-
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
-
-**Expected failure.** `tests/known-bugs/moves/bcl-3-rollout-completes-before-its-outcome.py` shows what is open.
+**`rollout.state`** at first still turned `complete` after 2 s. For the minute after a rollout it now asks the outcome's own rule (`Survey::unconfirmed`), of the replicas that the rollout placed.
+Following the whole outcome would turn it back to `in_progress` whenever a host is lost. API clients of services with no check now wait 8 s longer for `complete`.
+The test is `verdicts::a_rollout_with_no_check_is_unconfirmed_until_its_replicas_have_lasted`.

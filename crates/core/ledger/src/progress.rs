@@ -70,6 +70,9 @@ pub struct Track {
     pub bouts: crate::Bouts,
     /// The registration of the agent that last started it.
     agent: u64,
+    /// The `last_ready` and `stint` of its latest life that ended in a restart of its own making.
+    #[serde(default)]
+    pub last_life: Option<(Steady, Duration)>,
 }
 
 /// The past of one service's rollout.
@@ -155,7 +158,12 @@ impl Ledger {
 
     /// Whether the job's program has only just replaced another, and fails if it keeps exiting.
     pub fn is_watched(&self, job: &Job) -> bool {
-        let is_recent = |at| self.stamp.steady.since(at) < WATCH;
+        self.was_watched_at(job, self.stamp.steady)
+    }
+
+    /// Whether that was so at `moment`, which is after its rollout.
+    pub fn was_watched_at(&self, job: &Job, moment: Steady) -> bool {
+        let is_recent = |at| moment.since(at) < WATCH;
         let Course { completed, prolonged, .. } = self.course(job);
         let is_new = job.stable().is_some_and(|stable| stable.revision != job.current.revision);
         (is_new || prolonged.is_some_and(is_recent)) && completed.is_some_and(is_recent)
@@ -351,13 +359,17 @@ impl Ledger {
             return;
         }
         let (now, agent) = (self.stamp.steady, self.host(task.host).registered_index);
-        let restarted = restarts > task.restarts;
+        let (restarted, knows_lives) = (restarts > task.restarts, self.cluster_version() >= 4);
         let track = self.track_mut(task.id);
         if task.was_ready() && (restarted || !matches!(phase, Phase::Running { ready: true, .. })) {
             (track.last_ready, track.stint) = (Some(now), now.since(task.since));
         }
-        if restarted && track.first_ran.is_some() && track.agent != agent {
+        // A launch that has yet to run, as during a download, also ends with its agent.
+        let was_launched = track.first_ran.is_some() || knows_lives && agent > task.assigned_index;
+        if restarted && was_launched && track.agent != agent {
             (track.first_ran, track.excused) = (None, track.excused + 1);
+        } else if restarted && knows_lives {
+            track.last_life = track.last_ready.map(|end| (end, track.stint));
         }
         if restarted || track.first_ran.is_none() {
             track.agent = agent;

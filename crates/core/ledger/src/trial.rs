@@ -115,7 +115,12 @@ impl Ledger {
     /// Whether crashes and failed checks can still fail the job's program.
     pub fn counts_crashes(&self, job: &Job) -> bool {
         let Watch { counts_crashes, since, .. } = job.current.watch();
-        counts_crashes && since.is_none_or(|it| self.stamp.steady.since(it) < CRASH_WATCH)
+        // A case that was opened in time is heard to its end, unless the control has crashed too.
+        let control = self.course(job).control.filter(|_| self.cluster_version() >= 4);
+        let control = control.and_then(|id| self.host(*job.live.get(&id)?).tasks.get(&id));
+        let opened = control.filter(|it| it.restarts == 0).map(|it| it.assigned);
+        let moment = opened.unwrap_or(self.stamp.steady);
+        counts_crashes && since.is_none_or(|it| moment.since(it) < CRASH_WATCH)
     }
 
     /// Whether the job's program may yet be found worse than the one before.
@@ -199,8 +204,8 @@ impl Job {
         }
     }
 
-    /// The present program has failed its trial. The one that is put back would share its fate in an
-    /// outage, so that one can fail in turn only if it never served, and one before it did.
+    /// The present program has failed its trial. Before cluster version 4, the one that is put back could
+    /// fail in turn only if it never served, and one before it did.
     pub(crate) fn end_earlier_trials(&mut self) {
         for watch in self.good.iter_mut().filter_map(|it| it.watch.as_mut()).map(Arc::make_mut) {
             watch.counts_crashes = false;

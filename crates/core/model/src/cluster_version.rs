@@ -97,6 +97,7 @@ pub const ADDED: &[Added] = &[
     (4, "ClusterChange", "NoteGateway"),
     (4, "Ledger", "gateways"),
     (4, "Holdings", "bare"),
+    (4, "Track", "last_life"),
 ];
 
 /// The version of this program.

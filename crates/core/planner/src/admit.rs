@@ -519,6 +519,8 @@ pub(crate) fn count_kept(job: &Job, target: &Release) -> u32 {
     let is_too_few = job.canary.is_some() || now.cpu > then.cpu || rate(now) < rate(then);
     match now.shape {
         Shape::Batch { .. } => then.shape.count(),
+        // The hosts decide the count of such a file, and the one in it means nothing.
+        _ if now.template.every_host || then.template.every_host => then.shape.count(),
         _ if is_too_few && !job.current.scaled => now.shape.count().max(then.shape.count()),
         _ => now.shape.count(),
     }

@@ -492,6 +492,8 @@ impl Ledger {
                 job.drop_program(&job.current.spec.clone());
                 if cluster_version >= 2 {
                     job.drop_template();
+                }
+                if (2..4).contains(&cluster_version) {
                     job.end_earlier_trials();
                 }
             }

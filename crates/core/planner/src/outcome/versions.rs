@@ -63,7 +63,7 @@ pub(super) fn present<'a>(survey: &Survey<'a>, job: &'a Job, progress: &str) -> 
     if job.rollout == Rollout::Complete {
         match survey.lives(job, &new) {
             Some(failed @ Fate::Failed(_)) => return failed,
-            _ if ready < wanted as usize => {}
+            _ if ready < wanted as usize || job.inquiry().is_some() => {}
             Some(going) => return going,
             None if ledger.has_quota_to_free(job) => {
                 return Fate::Going("its surplus replicas hold quota until they have ended".into());

@@ -10,11 +10,7 @@ use tailbound_ledger::{
 };
 use tailbound_wire::USEFUL_LIFE;
 
-use super::{
-    roster::Roster,
-    step,
-    verdict::{SETTLE, is_heard},
-};
+use super::{roster::Roster, step};
 use crate::{
     Planner, Survey,
     measured::Replica,
@@ -27,13 +23,9 @@ use crate::{
 };
 
 /// A control stays this long for a program that has mended by itself, since that may fail in bursts.
-const TERM: Duration = Duration::from_secs(300);
+pub(super) const TERM: Duration = Duration::from_secs(300);
 /// A host has this long to launch it.
 const LAUNCH_PATIENCE: Duration = Duration::from_secs(20);
-/// A replica that exited in an outage is restarted, and has settled, this soon after it.
-const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
-/// Replicas that have exited for longer than the control may wait 30 s for their restart, and must then start.
-const RESTART_LAG: Duration = Duration::from_secs(40);
 
 /// What a control has shown.
 enum Finding {
@@ -70,14 +62,14 @@ fn earlier<'a>(job: &'a Job, control: &Replica) -> impl Iterator<Item = &'a Rele
 }
 
 impl Planner {
-    /// Starts a control, if there is a case against the program that one could settle, and one can run.
+    /// Starts a control, and returns whether the job can have one.
     pub(super) fn call_control(
         &mut self,
         survey: &Survey,
         transaction: &mut Transaction,
         roster: &Roster,
     ) -> bool {
-        let first = candidates(roster.job).next().filter(|_| roster.is_suspected(survey));
+        let first = candidates(roster.job).next().filter(|_| roster.can_go_back());
         first.is_some_and(|it| self.start_control(survey, transaction, roster.job, it))
     }
 
@@ -129,24 +121,21 @@ impl Planner {
 
 impl Roster<'_> {
     /// Whether there is a case against the program that a control could settle.
-    fn is_suspected(&self, survey: &Survey) -> bool {
+    pub(super) fn is_suspected(&self, survey: &Survey) -> bool {
         self.can_go_back()
             && (self.evidence.is_suspected()
                 || self.job.inquiry().is_some()
                 || self.worse_requests().is_some()
-                || self.are_most_down(survey) && self.crashes(survey).is_some())
+                || self.crashes(survey).is_some())
     }
 
-    fn are_most_down(&self, survey: &Survey) -> bool {
+    pub(super) fn are_most_down(&self, survey: &Survey) -> bool {
         let is_down = |it: &&Replica| !it.is_ready() || survey.ledger.cannot_stay_up(it.task);
         2 * self.filled().filter(is_down).count() > self.holders.len()
     }
 
     fn finding(&self, survey: &Survey, control: &Replica) -> Finding {
-        let (job, watch) = (self.job, self.evidence.watch);
-        let (task, host) = (control.task, control.host);
-        let without = Watch { lacks_control: true, ..watch };
-        let age = survey.since(task.assigned);
+        let (task, host, watch) = (control.task, control.host, self.evidence.watch);
         if host.draining || host.standing != Standing::Present || host.sickness().is_some() {
             return Finding::Over("a control cannot stay on this host", watch);
         }
@@ -157,14 +146,25 @@ impl Roster<'_> {
             return Finding::NothingYet;
         }
         let was_launched = survey.ledger.track(task).first_ran.is_some() || task.restarts > 0;
-        if !was_launched && age > LAUNCH_PATIENCE {
+        if !was_launched && survey.since(task.assigned) > LAUNCH_PATIENCE {
+            let without = Watch { lacks_control: true, ..watch };
             return Finding::Over("the control was not launched", without);
         }
-        if self.are_most_down(survey) && survey.ledger.counts_crashes(job) {
-            let evidence = self.filled().find_map(|it| self.downfall(survey, it));
-            let evidence = evidence.filter(|_| self.has_outlasted_them(survey, control));
-            return evidence.map_or(Finding::NothingYet, Finding::Guilty);
+        if let Some(evidence) = self.crashes_beside(survey, control) {
+            return Finding::Guilty(evidence);
         }
+        if self.are_most_down(survey) && survey.ledger.counts_crashes(self.job) {
+            return Finding::NothingYet;
+        }
+        match self.finding_of_requests(survey, control) {
+            Finding::Over(..) if self.may_crash_again(survey, control) => Finding::NothingYet,
+            finding => finding,
+        }
+    }
+
+    fn finding_of_requests(&self, survey: &Survey, control: &Replica) -> Finding {
+        let (job, task, watch) = (self.job, control.task, self.evidence.watch);
+        let (without, age) = (Watch { lacks_control: true, ..watch }, survey.since(task.assigned));
         let is_up = |it: &&Replica| {
             self.stays_ready(survey, it) && survey.since(it.task.since) >= USEFUL_LIFE
         };
@@ -217,18 +217,5 @@ impl Roster<'_> {
         } else {
             Finding::NothingYet
         }
-    }
-
-    /// Whether the control has stayed ready for longer than the others do, and for long enough that
-    /// they would be back if an outage had held it up too.
-    fn has_outlasted_them(&self, survey: &Survey, control: &Replica) -> bool {
-        let stints = self.filled().map(|it| survey.ledger.track(it.task).stint.min(USEFUL_LIFE));
-        let delay = control.task.since.since(control.task.assigned).min(LONGEST_BACKOFF);
-        let delay = if control.task.restarts > 0 { delay.max(RESTART_LAG) } else { delay };
-        let needed = (stints.max().unwrap_or_default() * 3 / 2).max(delay).max(SETTLE);
-        is_heard(survey, control)
-            && !survey.is_just_after_an_outage(self.job)
-            && self.stays_ready(survey, control)
-            && survey.since(control.task.since) >= needed
     }
 }

@@ -27,13 +27,15 @@ use crate::{
 /// Routers have new endpoints this soon after the log.
 const SHIFT: Duration = Duration::from_millis(500);
 /// A slice has a window of each of the caller's replicas, and is given up if its requests do not come.
+/// Each further attempt waits this much longer.
 const SHORTEST_SLICE: Duration = Duration::from_secs(1);
 const LONGEST_SLICE: Duration = Duration::from_secs(30);
-/// Spells begin no later than this in an inquiry, which allows for another job's to end first.
+/// Spells begin no later than this in an attempt, which allows for another job's to end first.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A caller whose trouble is its own is heard again after this, and then after four times as long.
 const FIRST_REST: Duration = Duration::from_secs(60);
-/// A caller is heard no more after so many inquiries, so chance gets few tries.
+/// A caller is heard no more after so many inquiries, so chance gets few tries. As many attempts may
+/// end with no verdict.
 const MAX_INQUIRIES: u8 = 5;
 
 /// What this leader has counted for each hearing. The next one begins the counts and the spells again.
@@ -45,6 +47,8 @@ pub(crate) struct Tally {
     /// Each witness's requests are counted from here. The flag says that no old replica has served since.
     marks: BTreeMap<JobId, (Mark, bool)>,
     run: Option<Run>,
+    /// The attempts of the present inquiry that have ended with no verdict.
+    attempts: u8,
 }
 
 /// The counts of an inquiry's spells.
@@ -65,7 +69,6 @@ fn can_be_heard(survey: &Survey, job: &Job) -> bool {
     };
     survey.ledger.cluster_version() >= 3
         && job.rollout == Rollout::Rolling
-        && job.current.version == job.current.watch().first
         && job.current.watch().since.is_none()
         && is_movable(&job.current)
         && job.previous_template().is_some_and(is_movable)
@@ -116,6 +119,7 @@ impl Planner {
 impl Tally {
     /// Dismisses the witnesses that do well with the program alone, and opens an inquiry for one that does worse.
     fn listen(&mut self, survey: &Survey, (job, sides): (&Job, &Sides), hearing: &mut Hearing) {
+        self.attempts = 0;
         if sides.new.is_empty() {
             return self.marks.clear();
         }
@@ -168,7 +172,10 @@ impl Tally {
             Some(spell) if sides.can_move_traffic(survey, job) && sides.have(&spell.serving) => {
                 self.count(survey, random, (caller, witness), (sides, spell))
             }
-            _ if survey.since(inquiry.opened) > PATIENCE => Showing::Untested,
+            _ if survey.since(inquiry.opened) > PATIENCE => {
+                let is_passing = inquiry.spell.is_some() || sides.could_move_traffic(survey, job);
+                if is_passing { Showing::Interrupted } else { Showing::Untested }
+            }
             None if sides.can_move_traffic(survey, job) && !is_contested(survey, job, caller) => {
                 Showing::SpellOver
             }
@@ -192,9 +199,30 @@ impl Tally {
                      traffic four times: while it had a share, {figures}"
                 )));
             }
-            Showing::Unclear | Showing::Independent | Showing::Untested => {
+            Showing::Interrupted if self.attempts + 1 < MAX_INQUIRIES => {
+                (self.attempts, self.run) = (self.attempts + 1, None);
+                inquiry = Inquiry { opened: now, spell: None, ..inquiry };
+            }
+            // The old replicas still serve, so that keeping them is the safe answer.
+            Showing::Interrupted if job.current.watch().since.is_none() => {
+                return Some(Err(format!(
+                    "{}, which calls it, has done worse since its deploy, and {MAX_INQUIRIES} tests \
+                     for the cause were cut short or had too few requests",
+                    survey.job_name(caller.id)
+                )));
+            }
+            // Chance can blur a true pattern once, but hardly each time.
+            Showing::Unclear if witness.inquiries + 1 < MAX_INQUIRIES => {
+                (witness.inquiries, self.run) = (witness.inquiries + 1, None);
+                inquiry = Inquiry { opened: now, spell: None, ..inquiry };
+            }
+            Showing::Gone
+            | Showing::Unclear
+            | Showing::Interrupted
+            | Showing::Independent
+            | Showing::Untested => {
                 let rest = FIRST_REST * 4u32.pow(witness.inquiries.into());
-                let rest = if showing == Showing::Unclear { 0 } else { rest.as_millis() as u64 };
+                let rest = if showing == Showing::Gone { 0 } else { rest.as_millis() as u64 };
                 (witness.inquiries, witness.rests_until) =
                     (witness.inquiries + 1, Steady(now.0 + rest));
                 self.marks.remove(&witness.job);
@@ -248,7 +276,9 @@ impl Tally {
         let (lasted, seen): (_, Totals) = (survey.since(*began), mark.read(&replicas));
         let offer = || run.spells.offer((spell.number, run.length), seen);
         match (lasted >= SHORTEST_SLICE).then(offer).flatten() {
-            None if lasted > LONGEST_SLICE => Showing::Unclear,
+            None if lasted > LONGEST_SLICE * (1 + u32::from(self.attempts)) => {
+                run.spells.give_up(spell.number, seen)
+            }
             None => Showing::Counting,
             Some(showing) => {
                 run.slice = begin();

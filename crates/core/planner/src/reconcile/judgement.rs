@@ -76,7 +76,7 @@ impl Planner {
         }
         if let Some(control) = &roster.control {
             self.tend_control(survey, transaction, roster, control).map_err(Fault::Program)?;
-        } else if !self.call_control(survey, transaction, roster) {
+        } else if !(roster.is_suspected(survey) && self.call_control(survey, transaction, roster)) {
             roster.fault_since_rollout(survey).map_or(Ok(()), Err)?;
         }
         if !transaction.is_empty() {

@@ -6,13 +6,26 @@ use tailbound_ledger::{Job, Rollout};
 use tailbound_wire::USEFUL_LIFE;
 
 use super::{
+    crashes::MAX_CRASHES,
     roster::Roster,
-    trial::MAX_CRASHES,
-    verdict::{is_heard, is_up_to_date},
+    verdict::{DEADLINE, is_heard, is_up_to_date},
 };
 use crate::{Fate, Survey, measured::Replica};
 
 impl<'a> Survey<'a> {
+    /// Why a version whose rollout has only just ended is not a success, or not yet.
+    pub fn unconfirmed(&self, job: &'a Job) -> Option<Fate> {
+        let completed = self.ledger.course(job).completed.filter(|_| !job.stopped)?;
+        let mut tasks = self.ledger.tasks_of(job);
+        // Nothing fails a first version by now, so its doubt lasts for as long as its crashes do.
+        let is_open = self.since(completed) < DEADLINE
+            || job.stable().is_none() && tasks.any(|(it, _)| self.ledger.cannot_stay_up(it));
+        is_open.then_some(())?;
+        let mut replicas = self.replicas(job);
+        replicas.retain(|it| job.is_current(it.task) && it.task.assigned <= completed);
+        self.lives(job, &replicas)
+    }
+
     /// Why a job that has rolled out these `replicas` is not a success, or not yet.
     pub(crate) fn lives(&self, job: &'a Job, replicas: &[Replica]) -> Option<Fate> {
         if job.spec().template.ready.is_some() {
@@ -67,15 +80,21 @@ impl<'a> Roster<'a> {
     /// A replica of a program that has only just rolled out, which has no check and dies too soon, with
     /// the evidence. It fails the version, as it would have done in the rollout by never being ready.
     pub(super) fn stillborn(&self, survey: &Survey) -> Option<(&Replica<'a>, String)> {
+        self.dying(survey).find_map(|it| Some((it, self.crash_loop(survey, it)?)))
+    }
+
+    /// Such replicas, even while they are up for a moment. A control that came in time prolongs the watch.
+    pub(super) fn dying(&self, survey: &Survey) -> impl Iterator<Item = &Replica<'a>> {
         let job = self.job;
+        let moment = self.control.map_or(survey.ledger.stamp().steady, |it| it.task.assigned);
         let is_open = job.spec().template.ready.is_none()
             && job.rollout == Rollout::Complete
-            && survey.ledger.is_watched(job)
+            && survey.ledger.was_watched_at(job, moment)
             && self.is_new_template(survey)
             && !survey.excuses_crashes(job);
-        let dying = |it: &&Replica| !self.has_lasted(survey, it) && self.cannot_stay_up(survey, it);
-        let mut dying = self.filled().filter(|it| is_open && dying(it));
-        dying.find_map(|it| Some((it, self.crash_loop(survey, it)?)))
+        self.filled().filter(move |it| {
+            is_open && !self.has_lasted(survey, it) && survey.ledger.cannot_stay_up(it.task)
+        })
     }
 
     /// Only the time until its host last watched it counts. Only the host knows the length of an earlier

@@ -10,6 +10,7 @@ mod bouts;
 mod canary;
 mod closed;
 mod control;
+mod crashes;
 mod depend;
 mod every_host;
 mod habits;

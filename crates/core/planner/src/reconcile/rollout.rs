@@ -33,7 +33,8 @@ impl Planner {
         let moved = roster.holders.len() > 2
             && !has_moved(roster.job)
             && self.try_elsewhere(survey, transaction, roster.job, (replica, evidence.clone()));
-        (!moved).then_some(Fault::Program(evidence))
+        (!moved && !self.call_control(survey, transaction, roster))
+            .then_some(Fault::Program(evidence))
     }
 
     /// Puts the last good version back. If that lacks room, it frees what it can, and returns why.

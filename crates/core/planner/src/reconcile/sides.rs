@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tailbound_ledger::{HostId, Intent, Job, Task};
+use tailbound_ledger::{HostId, Intent, Job, Standing, Task};
 use tailbound_model::TaskId;
 
 use super::roster::Roster;
@@ -23,6 +23,8 @@ pub(super) struct Sides<'a> {
     pub(super) old: Vec<Replica<'a>>,
     /// Whether the present program has places on several hosts, ready or not.
     is_spread: bool,
+    /// Both with the replicas that are away for now, if any is.
+    whole: Option<Box<Self>>,
 }
 
 impl Roster<'_> {
@@ -43,16 +45,24 @@ impl Roster<'_> {
 
 impl<'a> Sides<'a> {
     pub(super) fn of(survey: &Survey, roster: &Roster<'a>) -> Self {
-        let job = roster.job;
-        let all = roster.filled().chain(roster.outgoing().map(|(it, _)| it)).chain(&roster.control);
-        let all = all.copied().filter(|it| {
-            it.is_ready() && survey.fresh(it.host).is_some() && it.host.sickness().is_none()
+        let surplus = roster.surplus.iter().map(|(it, _)| it);
+        let all = roster.filled().chain(surplus).chain(&roster.control).copied();
+        let (present, absent): (Vec<_>, Vec<_>) = all.partition(|it| {
+            let is_heard = survey.fresh(it.host).is_some() && it.host.standing == Standing::Present;
+            it.is_ready() && is_heard && it.host.sickness().is_none()
         });
+        let whole =
+            (!absent.is_empty()).then(|| Self::among(roster, [&*present, &absent].concat()));
+        Self { whole: whole.map(Box::new), ..Self::among(roster, present) }
+    }
+
+    fn among(roster: &Roster<'a>, all: Vec<Replica<'a>>) -> Self {
+        let (job, all) = (roster.job, all.into_iter());
         let (new, mut old): (Vec<_>, Vec<_>) =
             all.partition(|it| *job.template_of(it.task) == job.spec().template);
         let before = job.previous_template().map(|it| &it.spec.template);
         old.retain(|it| Some(job.template_of(it.task)) == before);
-        Self { new, old, is_spread: roster.hosts_of_program(|_| true).len() > 1 }
+        Self { new, old, is_spread: roster.hosts_of_program(|_| true).len() > 1, whole: None }
     }
 
     fn all(&self) -> impl Iterator<Item = &Replica<'a>> {
@@ -101,6 +111,12 @@ impl<'a> Sides<'a> {
         self.new_hosts().len() > usize::from(self.is_spread)
             && self.can_old_serve(job)
             && !self.all().any(is_in_trouble)
+    }
+
+    /// Whether that would be so, if every replica were ready and heard.
+    pub(super) fn could_move_traffic(&self, survey: &Survey, job: &Job) -> bool {
+        self.can_move_traffic(survey, job)
+            || self.whole.as_ref().is_some_and(|it| it.can_move_traffic(survey, job))
     }
 
     fn can_old_serve(&self, job: &Job) -> bool {

@@ -1,25 +1,18 @@
 //! Watches a program that has rolled out, until it is proved or turns out worse than the one before.
 
-use tailbound_ledger::{Intent, Job, Proof, Release, Rollout, Transaction};
+use tailbound_ledger::{Job, Proof, Release, Rollout, Transaction};
 use tailbound_model::grouped;
 
-use super::{
-    judgement::Fault,
-    roster::Roster,
-    verdict::{is_heard, is_up_to_date, stays_down},
-};
+use super::{judgement::Fault, roster::Roster};
 use crate::{
     Survey,
     measured::Replica,
     trial::{
         Contest,
-        compare::{Case, crashes_more, requests_needed},
+        compare::{Case, requests_needed},
         describe, quantile_of,
     },
 };
-
-/// One crash may be a mishap.
-pub(super) const MAX_CRASHES: u64 = 2;
 
 /// Logs the evidence, unless this visit has changed what it is about.
 pub(super) fn record(survey: &Survey, transaction: &mut Transaction, roster: &Roster) {
@@ -33,16 +26,6 @@ pub(super) fn record(survey: &Survey, transaction: &mut Transaction, roster: &Ro
 }
 
 impl Roster<'_> {
-    /// Whether it runs a new program whose spells of work end in a failure more often than the old one's.
-    pub(super) fn has_begun_to_crash(&self, survey: &Survey, replica: &Replica) -> bool {
-        let lives = survey.lives_of(replica);
-        survey.ledger.counts_crashes(self.job)
-            && *self.job.template_of(replica.task) == self.job.spec().template
-            && survey.ledger.keeps_exiting(replica.task)
-            && lives.crashes >= MAX_CRASHES
-            && crashes_more(lives, self.evidence.watch.old_lives)
-    }
-
     /// Whether the program has rolled out, and there is an earlier one to put back.
     pub(super) fn can_go_back(&self) -> bool {
         let job = self.job;
@@ -52,13 +35,6 @@ impl Roster<'_> {
         };
         job.previous_template().and(self.evidence.watch.since).is_some()
             && job.stable().is_some_and(has_stayed)
-    }
-
-    /// The evidence that it cannot stay up, whatever the cause.
-    pub(super) fn crashes(&self, survey: &Survey) -> Option<String> {
-        let is_new = self.is_new_template(survey) || survey.ledger.is_prolonged(self.job);
-        let early = self.early_crashes(survey).filter(|_| is_new);
-        early.or_else(|| self.late_crashes(survey))
     }
 
     /// The fault of a program with no control, if it has turned out worse since its rollout.
@@ -91,64 +67,6 @@ impl Roster<'_> {
             self.evidence.watch.proof == Proof::Unproved && !self.evidence.watch.is_excused;
         (is_open && self.evidence.of_program() == Case::Worse)
             .then(|| format!("it did worse after its rollout: {}", self.evidence.describe()))
-    }
-
-    /// The evidence that most replicas keep exiting, in the minute after the rollout. A `scale` or the
-    /// like begins that minute again, and may have failed or be unfinished.
-    fn early_crashes(&self, survey: &Survey) -> Option<String> {
-        let (job, ledger) = (self.job, survey.ledger);
-        let fails = match job.rollout {
-            Rollout::Complete => {
-                let exiting = self.filled().filter(|it| self.cannot_stay_up(survey, it)).count();
-                ledger.is_watched(job) && 2 * exiting > self.holders.len()
-            }
-            _ => ledger.fails_its_watch(job, |task| ledger.cannot_stay_up(task)),
-        };
-        fails.then(|| self.filled().find_map(|it| self.crash_loop(survey, it)))?
-    }
-
-    /// The evidence that the program crashes or fails its checks, in most of the places that it had at
-    /// its rollout. By now an exit that is no failure, or a kill from outside, says nothing of it.
-    fn late_crashes(&self, survey: &Survey) -> Option<String> {
-        let (job, ledger) = (self.job, survey.ledger);
-        if !ledger.counts_crashes(job) {
-            return None;
-        }
-        let evidence = |replica: &Replica| {
-            let loops = ledger.cannot_stay_up(replica.task)
-                && survey.lives_of(replica).crashes > 0
-                && self.evidence.watch.old_lives.crashes == 0;
-            match loops || self.has_begun_to_crash(survey, replica) {
-                true => self.crash_loop(survey, replica),
-                false => self.unready(survey, replica),
-            }
-        };
-        let had = job.stable().filter(|_| job.rollout != Rollout::Complete);
-        let had = had.map_or(u32::MAX, |it| it.replicas).min(job.current.replicas);
-        let own = self.filled().filter(|it| it.task.index < had && it.task.intent == Intent::Run);
-        let (mut failing, mut first) = (0, None);
-        for replica in own {
-            let found = evidence(replica);
-            failing += u32::from(found.is_some() || self.has_begun_to_crash(survey, replica));
-            first = first.or(found);
-        }
-        first.filter(|_| 2 * failing > had)
-    }
-
-    /// The evidence that the replica keeps exiting, or has ceased to pass its check.
-    pub(super) fn downfall(&self, survey: &Survey, replica: &Replica) -> Option<String> {
-        let loops = survey.ledger.cannot_stay_up(replica.task);
-        loops.then(|| self.crash_loop(survey, replica)).flatten().or(self.unready(survey, replica))
-    }
-
-    fn unready(&self, survey: &Survey, replica: &Replica) -> Option<String> {
-        let Replica { task, host, .. } = replica;
-        let is_known = is_heard(survey, replica) && is_up_to_date(survey, replica);
-        let has_left = survey.since(host.registered) > super::verdict::deadline(self.job);
-        (is_known && has_left && stays_down(survey, replica)).then(|| {
-            let cause = task.trouble().map(|it| format!(": {it}")).unwrap_or_default();
-            format!("task {} on {} is no longer ready{cause}", task.id, host.name())
-        })
     }
 }
 

@@ -284,20 +284,21 @@ impl Roster<'_> {
 
     /// The evidence that it keeps exiting, and has just done so again.
     pub(super) fn crash_loop(&self, survey: &Survey, replica: &Replica) -> Option<String> {
-        let (Replica { task, host, .. }, crashes) = (replica, survey.ledger.crashes(replica.task));
+        let task = replica.task;
         let is_new = is_new_program(self.job) || self.has_begun_to_crash(survey, replica);
         let is_back = replica.is_ready() && (!is_new || survey.since(task.since) >= SETTLE);
         let has_failed = match survey.ledger.track(task).proven {
             true => self.cannot_stay_up(survey, replica),
             false => self.keeps_exiting(survey, replica),
         };
-        (has_failed && !is_back).then(|| {
-            let cause = task.trouble().unwrap_or("it keeps exiting");
-            let (id, host, job) = (task.id, host.name(), self.job.name());
-            format!(
-                "task {id} on {host} failed {crashes} times: {cause}; see `tailbound logs {job}`"
-            )
-        })
+        (has_failed && !is_back).then(|| self.describe_crashes(survey, replica))
+    }
+
+    pub(super) fn describe_crashes(&self, survey: &Survey, replica: &Replica) -> String {
+        let (Replica { task, host, .. }, crashes) = (replica, survey.ledger.crashes(replica.task));
+        let cause = task.trouble().unwrap_or("it keeps exiting");
+        let (id, host, job) = (task.id, host.name(), self.job.name());
+        format!("task {id} on {host} failed {crashes} times: {cause}; see `tailbound logs {job}`")
     }
 
     /// Whether its requests went worse than the old replicas'. Its host's verdict of a breach adds to them.

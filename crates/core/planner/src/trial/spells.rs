@@ -7,7 +7,7 @@
 use tailbound_model::Quantile;
 use tailbound_wire::Totals;
 
-use super::compare::{Case, judge};
+use super::compare::{COLD_REQUESTS, Case, judge};
 
 /// The spell after which the program is convicted.
 const LAST_SPELL: u8 = 7;
@@ -25,12 +25,16 @@ pub(crate) enum Showing {
     SpellOver,
     /// The trouble follows the program. These are the caller's requests with it, and without it.
     Follows([Totals; 2]),
-    /// It did not come back, or there is no clear pattern.
+    /// It did not come back with the program.
+    Gone,
+    /// It comes and goes in no clear pattern.
     Unclear,
     /// It goes on without the program.
     Independent,
-    /// The traffic could not be moved.
+    /// The traffic cannot be moved, or something else has changed too.
     Untested,
+    /// The spells were cut short, or their requests did not come. That says nothing of the program.
+    Interrupted,
 }
 
 /// A caller's requests in the spells of one inquiry.
@@ -65,7 +69,7 @@ impl Spells {
     ) -> Option<Showing> {
         if number == 0 {
             match judge(&slice, &self.baseline, self.quantile) {
-                Case::Proved => return Some(Showing::Unclear),
+                Case::Proved => return Some(Showing::Gone),
                 Case::Likely | Case::Worse if slice.missed >= TELLING_MISSES => {}
                 _ => return None,
             }
@@ -80,6 +84,13 @@ impl Spells {
             _ if had < length => Showing::Counting,
             _ => self.judge_after(number),
         })
+    }
+
+    /// What is left to say if `slice` of spell `number` has stayed too small.
+    pub(crate) fn give_up(&self, number: u8, slice: Totals) -> Showing {
+        let is_well = slice.requests >= COLD_REQUESTS
+            && judge(&slice, &self.baseline, self.quantile) <= Case::Open;
+        if number == 0 && is_well { Showing::Gone } else { Showing::Interrupted }
     }
 
     /// The square root of a count has about the same variance whatever its mean.

@@ -31,13 +31,15 @@ impl Mark {
 
 impl<'a> Survey<'a> {
     /// The promised jobs that call `job`, directly or through others, and have not changed since its
-    /// present version came. Nearest first.
+    /// present program came, but for their counts. Nearest first.
     pub(crate) fn witnesses(&self, job: &'a Job) -> Vec<Witness> {
         let (mut found, mut next) = (vec![job], 0);
         while let Some(callee) = found.get(next).copied() {
             for caller in self.ledger.callers(callee) {
-                let is_unchanged = caller.declared_index < job.declared_index
-                    && caller.rollout == Rollout::Complete;
+                let is_settled = caller.rollout == Rollout::Complete
+                    || caller.stable().is_some_and(|it| it.revision == caller.current.revision)
+                        && caller.cause() == Some(Cause::Scale);
+                let is_unchanged = is_settled && !is_newer(caller, job, job.current.watch().first);
                 if is_unchanged
                     && found.len() < MAX_SEARCHED
                     && found.iter().all(|it| it.id != caller.id)
@@ -78,12 +80,16 @@ impl<'a> Survey<'a> {
 
     /// Whether a job through which `caller` reaches `callee` has been deployed since version `first` of that.
     pub(crate) fn has_changed_between(&self, caller: &'a Job, callee: &Job, first: u32) -> bool {
-        let came = callee.notes.iter().find(|it| it.version == first).map(|it| it.time);
-        let is_newer = |job: &Job| {
-            job.notes.iter().any(|it| it.cause != Cause::Scale && Some(it.time) >= came)
-        };
         let leads_there = |job| self.ledger.dependencies(job).iter().any(|it| it.id == callee.id);
         let others = self.ledger.dependencies(caller).into_iter().filter(|it| it.id != callee.id);
-        others.filter(|it| is_newer(it)).any(leads_there)
+        others.filter(|it| is_newer(it, callee, first)).any(leads_there)
     }
+}
+
+/// Whether `job` has been deployed, restarted or rolled back since version `first` of `callee` came.
+fn is_newer(job: &Job, callee: &Job, first: u32) -> bool {
+    let came = callee.notes.iter().find(|it| it.version == first).map(|it| it.time);
+    // The log's order is surer than the clock, where it is known.
+    let is_older = callee.current.version == first && job.declared_index < callee.declared_index;
+    !is_older && job.notes.iter().any(|it| it.cause != Cause::Scale && Some(it.time) >= came)
 }

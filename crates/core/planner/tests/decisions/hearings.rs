@@ -316,3 +316,58 @@ fn failures_that_have_ended_at_the_same_rate_teach_no_limit() {
     let points = world.survey().capacity(world.job("web")).unwrap().points;
     assert!(points.iter().all(|it| it.held || !it.origin.tells_tail()), "{points:?}");
 }
+
+#[test]
+fn a_scale_of_either_job_around_the_deploy_does_not_skip_the_hearing() {
+    let scale = |job: &str| Request::Scale { job: job.parse().unwrap(), replicas: 3 };
+    for (before, after) in [(None, Some("store")), (None, Some("web")), (Some("web"), None)] {
+        let mut world = chain(STORE);
+        before.map(|it| world.request(scale(it)));
+        world.accept(&format!("store new; {STORE}"));
+        after.map(|it| world.request(scale(it)));
+        suffer(&mut world, 90, true, |world| share_of_new(world, "store"));
+        assert_runs(&world, "store", "old");
+    }
+}
+
+/// One second in which each replica of `web` has so many requests, and fails this share on average.
+fn trickle(world: &mut World, random: &mut SmallRng, requests: u32, share: f64) {
+    world.programs.insert("w1", crate::trials::second(random, requests.into(), share, true));
+    world.run(1);
+    let fate = world.survey().outcome(world.job("store"), Awaited::Version(2), "");
+    assert!(share == 0.0 || !matches!(fate, Fate::Done(_)), "{fate:?}");
+}
+
+#[test]
+fn an_inquiry_that_is_cut_short_or_blurred_passes_no_version_that_breaks_its_caller() {
+    for seed in 0..24 {
+        let (mut world, mut random) = (chain(STORE), SmallRng::seed_from_u64(seed));
+        world.accept(&format!("store new; {STORE}"));
+        suffer(&mut world, 3, true, |world| share_of_new(world, "store"));
+        let old = routed(&world, "store").into_iter().find(|it| !it.1).unwrap().0;
+        for second in 0..400 {
+            match (second, seed % 3) {
+                (64, 1) => drop(world.silent.insert(old.clone())),
+                (64, 2) => change_leader(&mut world),
+                (69, _) => world.silent.clear(),
+                _ => {}
+            }
+            let share = share_of_new(&world, "store");
+            trickle(&mut world, &mut random, 1 + seed as u32 % 2, share);
+        }
+        assert_runs(&world, "store", "old");
+    }
+}
+
+#[test]
+fn after_a_callers_trouble_a_version_passes_only_if_some_requests_go_well() {
+    for (requests, left) in [(1, "new"), (0, "old")] {
+        let (mut world, mut random) = (chain(STORE), SmallRng::seed_from_u64(1));
+        world.accept(&format!("store new; {STORE}"));
+        while world.job("store").inquiry().is_none() {
+            suffer(&mut world, 1, true, |_| 1.0);
+        }
+        (0..500).for_each(|_| trickle(&mut world, &mut random, requests, 0.0));
+        assert_runs(&world, "store", left);
+    }
+}

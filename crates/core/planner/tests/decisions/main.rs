@@ -55,6 +55,7 @@ mod trickles;
 mod turns;
 mod unverified;
 mod usage;
+mod verdicts;
 mod volume_disks;
 mod volume_orders;
 mod volumes;

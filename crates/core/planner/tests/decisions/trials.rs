@@ -155,7 +155,7 @@ fn trouble_with_another_known_cause_fails_no_version_on_trial() {
 }
 
 #[test]
-fn with_no_control_a_trial_goes_back_past_untried_versions_only_to_one_that_has_served() {
+fn with_no_control_a_trial_goes_back_past_unproved_versions_only() {
     for (bad, left) in [(&["v3"][..], "v2"), (&["v2", "v3"], "v1"), (&["v1", "v2", "v3"], "v1")] {
         let mut world = after_a_lull(ALONE, &["v2", "v3"]);
         all_do(&mut world, HEALTHY);
@@ -164,8 +164,9 @@ fn with_no_control_a_trial_goes_back_past_untried_versions_only_to_one_that_has_
         assert_eq!(programs(&world), [left]);
     }
     let mut world = after_a_lull(ALONE, &["v2"]);
-    world.programs.insert("v2", Program { requests: 1, ..IDLE });
-    world.run(5);
+    world.programs.insert("v2", HEALTHY);
+    world.run(10);
+    all_do(&mut world, IDLE);
     world.accept(&format!("web v3; {ALONE}"));
     world.run(30);
     all_do(&mut world, FAILING);

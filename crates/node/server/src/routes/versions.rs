@@ -6,7 +6,7 @@ use axum::{Extension, response::Response};
 use tailbound_api::{self as api, JobVersion, VersionCause, VersionState};
 use tailbound_ledger::{Cause, EventKind, Job, Ledger, Rollout, Served};
 use tailbound_model::JobKey;
-use tailbound_planner::{CanaryStanding, Survey};
+use tailbound_planner::{CanaryStanding, Fate, Survey};
 
 use super::{find_job, why::history::of_present_version, with_record};
 use crate::http::{ApiResult, Cleared, Name, json_aside};
@@ -79,7 +79,7 @@ fn version(ledger: &Ledger, job: &Job, number: u32, tasks: u32) -> JobVersion {
 }
 
 /// While the version that undid a failed one is current, the failure is the news.
-pub fn rollout(survey: &Survey, job: &Job) -> api::Rollout {
+pub fn rollout<'a>(survey: &Survey<'a>, job: &'a Job) -> api::Rollout {
     let version = job.current.version;
     let mut failed = [Some(version), job.undone_version()].into_iter().flatten();
     if let Some((version, reason)) = failed.find_map(|it| Some((it, job.failure_of(it)?))) {
@@ -96,14 +96,16 @@ pub fn rollout(survey: &Survey, job: &Job) -> api::Rollout {
     if let Some(stage) = canary_stage(survey, job) {
         return stage;
     }
-    let state = match job.rollout {
-        Rollout::Rolling | Rollout::RollingBack => api::RolloutState::InProgress,
-        Rollout::Complete => api::RolloutState::Complete,
-        Rollout::Failed => api::RolloutState::Failed,
+    let (state, reason) = match (job.rollout, survey.unconfirmed(job)) {
+        (Rollout::Rolling | Rollout::RollingBack, _) => (api::RolloutState::InProgress, None),
+        (Rollout::Failed, _) => (api::RolloutState::Failed, None),
+        (Rollout::Complete, Some(Fate::Failed(why))) => (api::RolloutState::Failed, Some(why)),
+        (Rollout::Complete, Some(Fate::Going(why))) => (api::RolloutState::InProgress, Some(why)),
+        (Rollout::Complete, _) => (api::RolloutState::Complete, None),
     };
-    let is_running = job.rollout == Rollout::Complete && !job.stopped;
+    let is_running = state == api::RolloutState::Complete && !job.stopped;
     let (reason, unproved) =
-        (job.blocked.clone(), is_running.then(|| survey.unproved(job)).flatten());
+        (reason.or(job.blocked.clone()), is_running.then(|| survey.unproved(job)).flatten());
     api::Rollout { version: version.into(), state, reason, canary: None, unproved }
 }
 
