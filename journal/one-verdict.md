@@ -41,3 +41,29 @@ Passing after five would be the same bug later, and waiting on would never end. 
 
 With no control, a second bad version and an outage give the same counts. Release 0.6.0 kept the version, and its manual said the opposite. The manual's rule won: a version that keeps failing is the worse
 thing to keep, and a rollback in an outage costs a restart. It stops at the first version whose trial is over.
+
+## Room for the way back
+
+| Option | Outcome |
+|---|---|
+| Let each replica keep its predecessor's charge for the whole trial | A start-first replica on another host has no predecessor's room to keep, and best-effort work cannot use charged memory |
+| Evict the job that took the room | It breaks an accepted promise |
+| **Note where the larger program ran, and subtract that in the planner's `fit`** | Chosen (`ledger/src/way_back.rs`). The hold is computed from the trial, so it needs no timer and no entry to end it |
+
+A wrong guess: the hold was to replace the charge that an heir keeps during a rollout, and the 10 s for which a smaller replica must be ready. With both deleted,
+`a_bad_version_is_undone_on_a_host_that_came_back_smaller` failed: an overbooked host's budget shrinks with every charge that is released, so there is no free room to hold. Both stay.
+
+## Waits that end
+
+A blocked rollout fails its wait, and not its version, since [a rollback in maintenance](bugs/DEP-10.md) helps nobody. It needs an obstacle with a name, so a slow download fails nothing (`reconcile/stall.rs`).
+
+## What is left, and a plan
+
+- **PRO-17.** A rollback between programs of one size still stops replicas first if the spare quarter has been sold. Holding that quarter would be one more condition in `note_way_back`, but would
+  double what a service of one replica holds for an hour after every deploy. Measure the refusals in the simulator before choosing.
+- **steady-ci-3.** A launch that a full disk hindered still counts as a restart. The agent knows (`Exit::Hindered`), and the report does not say. Add a count of excused restarts to `TaskStatus`, which would also
+  replace the ledger's guess by registrations. A fixed port that is taken is hindered too, so such a replica must then be tried elsewhere, or become an obstacle in `stall.rs`.
+- **RDE-4** is unchanged. Its wait already ends with the way out, and only stopping the active replica can tell a standby from a sick one.
+- **DEP-11.** An older replica of a job whose rollback lacks room still holds up a drain.
+- A restart whose replicas never start is undone, and if that rollback fails too the job stays `failed` on a program that is still on trial.
+- A hearing does not come back with a version that is put back.

@@ -12,4 +12,5 @@
 
 **Cost and limits.** A version that lacks a replica stays in progress if the old one would lack it too. [BCO-5](BCO-5.md) has the case in which it would not.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Its wait** never ended. It now fails after five minutes without a step, and names the replica that lacks a host. The version stays, and goes on when there is room.
+The test is `stalls::the_wait_for_a_best_effort_version_that_lacks_a_host_ends_and_the_version_stays`.

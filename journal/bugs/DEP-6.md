@@ -11,6 +11,7 @@ The first fix moved none after that, which left a successor on a host at which i
 
 **Tests.** `turns::a_drain_lets_a_stop_first_successor_take_its_time`, seen to fail without the fix, and `a_stop_first_successor_that_fails_by_its_hosts_fault_is_tried_on_another`.
 
-**Cost and limits.** A stop-first successor that runs but never turns ready stays on its host, and is named as the blocker.
+**A successor that ran but never turned ready** still stayed on its host. It now moves once too, at the deadline of a rollout, and a drain that stays blocked fails its wait.
+The test is `stalls::a_stop_first_successor_that_never_turns_ready_is_tried_on_another_host`. The first test above asserted the old rule, and is now `a_drain_moves_a_stop_first_successor_only_once`.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Cost.** A replica that needs over 60 s beyond its `warmup` to start begins again once.

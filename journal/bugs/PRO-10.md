@@ -15,5 +15,7 @@ that long. `a_smaller_version_that_dies_seconds_after_each_start_has_left_room_f
 
 **Cost.** The room is sold later, and each step of a rollout to a smaller size takes 8 s more.
 
-**Left.** A version that first fails after it has served for 10 s can still find its room sold, as can a `rollback` that is ordered later. Holding the room for the minute in which a version can fail was weighed:
-a job that is applied straight after `--wait` would be refused, as would another job's replacement. `tests/known-bugs` has the case.
+**A version that first failed after it had served for 10 s** still found its room sold. The ledger now notes where the larger program ran, and the planner gives that room to no other committed work until the trial ends.
+See [one verdict](../one-verdict.md). The tests are in `ways_back.rs`. A job that is applied into that room is refused for an hour, or until a promised version is proved, and the refusal says why.
+
+**Left.** A lost replica with nowhere else to go takes the room. A trial that began under release 0.6.0 holds none, and nor does a `rollback` after the trial.

@@ -63,6 +63,7 @@ mod usage;
 mod users;
 mod versions;
 mod volumes;
+mod way_back;
 mod words;
 
 pub use access::{Access, AccessChange, Revocation, Role, Token};

@@ -46,6 +46,8 @@ pub(crate) struct Progress {
     /// The last entry's [`Entry::blind`](crate::Entry::blind), unless that time has counted as an outage.
     #[serde(default)]
     blind: Duration,
+    #[serde(default)]
+    pub(crate) vacated: crate::way_back::Vacated,
 }
 
 /// The past of one replica of a service.
@@ -401,7 +403,9 @@ impl Ledger {
 
     /// Drops what is remembered of a job that no longer is a service.
     pub(crate) fn end_course(&mut self, job: JobId) {
-        self.progress.courses.remove(&job);
+        if self.progress.courses.remove(&job).is_some() {
+            self.forget_way_back(job);
+        }
         self.progress.scores.remove(&job);
         self.set_way(job, None);
         self.end_replacements(job);

@@ -82,7 +82,8 @@ pub enum Stage {
 /// A transition. The texts say why the old replica leaves.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Step {
-    /// Begins the replacement, or changes its reason. A silent best-effort replica's stand-in is queued.
+    /// Begins the replacement, or changes its reason. A silent best-effort replica's stand-in is queued,
+    /// as is a successor that [starts first](Ledger::starts_successor_first).
     Begin,
     /// Begins the move of a best-effort replica, and queues its successor for this host.
     Move(HostId, String),
@@ -151,6 +152,18 @@ impl Ledger {
         self.progress.replacements.get(&task.outgoing())
     }
 
+    /// Whether a best-effort task on a host that is being drained serves on while its successor is placed.
+    pub fn starts_successor_first(&self, task: &Task) -> bool {
+        let job = &self.jobs[&task.job];
+        let suits = |it: &Host| it.is_open() && self.missing_label(it, job.spec()).is_none();
+        self.cluster_version() >= 4
+            && !task.batch
+            && task.was_ready()
+            && job.is_current(task)
+            && !job.spec().template.every_host
+            && self.hosts_after("").any(suits)
+    }
+
     /// Whether `task` must not run twice, and a later task has been started in its place, as while its host was lost.
     pub(crate) fn is_replaced(&self, job: &Job, task: &Task) -> bool {
         let follows = |next: &Task| {
@@ -206,7 +219,8 @@ impl Ledger {
         match (step, stage) {
             (Step::Begin, _) => {
                 self.begin_replacement(old, reason);
-                if !task.class.is_committed() && reason == Reason::Silent {
+                let is_due = || reason == Reason::Draining && self.starts_successor_first(&task);
+                if !task.class.is_committed() && (reason == Reason::Silent || is_due()) {
                     self.queue_successor(&task, None);
                 }
             }

@@ -98,6 +98,7 @@ pub const ADDED: &[Added] = &[
     (4, "Ledger", "gateways"),
     (4, "Holdings", "bare"),
     (4, "Track", "last_life"),
+    (4, "Progress", "vacated"),
 ];
 
 /// The version of this program.

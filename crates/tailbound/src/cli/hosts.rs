@@ -1,6 +1,10 @@
 //! `hosts` and `host`.
 
-use std::collections::BTreeMap;
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use tailbound_client::api::{Host, HostList, HostState};
 use tailbound_model::{HostName, MAX_MEASUREMENT_AGE, Memory};
@@ -17,6 +21,10 @@ use crate::{
         words::{self, cores, counted, or_blank},
     },
 };
+
+/// A wait with no `--timeout` gives up on a drain that stays blocked for this long. A replacement that has
+/// failed is tried on another host in that time.
+const BLOCKED_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -61,9 +69,16 @@ impl Command {
             }
             Command::Drain { host, waiting, writing } => {
                 let session = writing.connect()?;
+                let has_timeout = waiting.has_timeout();
                 let committed = session.client.drain(host.as_str()).await?;
                 session.confirm(&committed, Text::styled(BOLD, format!("Draining {host}")));
-                let look = async || session.client.host(host.as_str()).await.map(drain_step);
+                let stall = Stall::default();
+                let look = async || {
+                    let host = session.client.host(host.as_str()).await?;
+                    let is_stuck =
+                        stall.has_lasted(host.tasks, &host.drain_blockers, Instant::now());
+                    Ok(drain_step(host, is_stuck && !has_timeout))
+                };
                 waiting.then(poll(&session, look)).await?;
             }
             Command::Undrain { host, writing } => {
@@ -84,7 +99,20 @@ impl Command {
     }
 }
 
-fn drain_step(host: Host) -> Step {
+/// When a drain was first seen to be blocked with so many tasks left.
+#[derive(Default)]
+struct Stall(Cell<Option<(u32, Instant)>>);
+
+impl Stall {
+    /// A replica that keeps exiting is no blocker while it is up, so only progress starts the time again.
+    fn has_lasted(&self, tasks: u32, blockers: &[String], now: Instant) -> bool {
+        let first = self.0.get().filter(|(before, _)| *before == tasks);
+        self.0.set(first.or(blockers.first().map(|_| (tasks, now))));
+        !blockers.is_empty() && first.is_some_and(|(_, at)| now - at >= BLOCKED_PATIENCE)
+    }
+}
+
+fn drain_step(host: Host, is_stuck: bool) -> Step {
     let name = &host.name;
     match host.state {
         HostState::Drained => Step::Done(format!("{name} is drained")),
@@ -92,6 +120,10 @@ fn drain_step(host: Host) -> Step {
         HostState::Lost => Step::Failed(format!(
             "{name} is silent, so its tasks cannot be confirmed stopped; \
              if it is gone for good, run `tailbound host forget {name}`"
+        )),
+        HostState::Draining if is_stuck => Step::Failed(format!(
+            "the drain of {name} goes on when it can, but is blocked: {}",
+            host.drain_blockers.join("; ")
         )),
         HostState::Draining => {
             let blockers: String = host.drain_blockers.iter().map(|it| format!("; {it}")).collect();
@@ -199,4 +231,26 @@ fn host_row(host: &Host) -> Vec<Text> {
         age,
         labels.join(" "),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drain_is_stuck_once_it_has_been_blocked_for_a_minute_with_no_progress() {
+        let (stall, start) = (Stall::default(), Instant::now());
+        for (second, tasks, is_blocked, is_stuck) in [
+            (0, 2, false, false),
+            (100, 2, true, false),
+            (150, 1, true, false),
+            (200, 1, true, false),
+            (210, 1, false, false),
+            (211, 1, true, true),
+        ] {
+            let blockers = Vec::from_iter(is_blocked.then(|| "web: no room".to_owned()));
+            let now = start + Duration::from_secs(second);
+            assert_eq!(stall.has_lasted(tasks, &blockers, now), is_stuck, "{second}");
+        }
+    }
 }

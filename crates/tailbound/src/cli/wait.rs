@@ -37,6 +37,10 @@ pub struct Waiting {
 }
 
 impl Waiting {
+    pub fn has_timeout(&self) -> bool {
+        self.timeout.is_some()
+    }
+
     pub async fn then(self, wait: impl Future<Output = Outcome>) -> Outcome {
         if self.wait { within(self.timeout, wait).await } else { Ok(()) }
     }

@@ -178,6 +178,9 @@ impl Ledger {
         self.note_drain(id);
         self.touch_services_on(id);
         for task in self.tasks_on(id).iter().filter(|task| draining && !task.class.is_committed()) {
+            if self.starts_successor_first(task) {
+                continue;
+            }
             let reason = Some("its host is being drained");
             self.stop_task(task.reference(), Afterwards::Requeue(None), reason);
         }

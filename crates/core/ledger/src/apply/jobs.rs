@@ -371,6 +371,7 @@ impl Ledger {
         let good = !is_suspect && self.is_one_to_return_to(&job, &release, cause);
         if good && release.spec.template != job.spec().template {
             self.hand_down_crashes(&job);
+            self.note_way_back(&job, &release);
         }
         self.prolong_watch(&job, &release);
         if to_batch {

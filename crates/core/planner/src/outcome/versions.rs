@@ -82,6 +82,9 @@ pub(super) fn present<'a>(survey: &Survey<'a>, job: &'a Job, progress: &str) -> 
         // The control holds the rollout's verdict back for as long as an outage lasts, but no wait.
         return failed;
     }
+    if let Some(stall) = survey.stall(job) {
+        return Fate::Failed(format!("{name} version {version} goes on when it can, but {stall}"));
+    }
     let reason = survey.canary_standing(job).map(|it| it.reason).or_else(|| job.blocked.clone());
     let reason = survey.inquiry_of(job).or(reason);
     let because = because(reason.as_deref().or_else(|| trouble(ledger, job)));

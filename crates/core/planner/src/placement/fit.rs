@@ -72,6 +72,12 @@ pub(crate) enum Miss<'a> {
     Memory {
         free: Memory,
     },
+    /// What it lacks is held for the rollback of this job.
+    Held {
+        job: JobId,
+        room: Resources,
+        lacks: Obstacle,
+    },
     /// It has less than is committed.
     Overbooked,
     Port(u16),
@@ -103,6 +109,7 @@ impl Miss<'_> {
             Self::Stale(_) | Self::Blocked | Self::Disk => Obstacle::Stale,
             Self::Cpu { .. } | Self::Overbooked => Obstacle::Cpu,
             Self::Memory { .. } => Obstacle::Memory,
+            Self::Held { lacks, .. } => *lacks,
             Self::Port(_) => Obstacle::Port,
             Self::Unmeasured(_) => Obstacle::Unmeasured,
             Self::Tail(..) => Obstacle::Tail,
@@ -119,6 +126,7 @@ impl Miss<'_> {
             Self::Memory { free } => -(free.0 as f64),
             Self::Link { link, taken, need } => ((taken + need) / link).into(),
             Self::Tail(_, share) | Self::Spike(_, share) => share.into(),
+            Self::Held { .. } => f64::MIN,
             Self::Label(..)
             | Self::Draining
             | Self::Leaving
@@ -160,6 +168,9 @@ impl Miss<'_> {
             Self::Disk => "its disk is too full for this job's tasks; free some space".into(),
             Self::Cpu { free } => format!("{free} free, {} short", need.cpu - free),
             Self::Memory { free } => format!("{free} free, {} short", need.memory - free),
+            Self::Held { job, room, .. } => {
+                format!("{room} are held for a rollback of {}, until its trial ends", name(job))
+            }
             Self::Overbooked => "it has less than is committed on it".into(),
             Self::Port(ONE_TO_A_HOST) => "it has its replica of this job".into(),
             Self::Port(port) => format!("another task holds port {port}"),
@@ -367,6 +378,7 @@ impl<'a> Survey<'a> {
         if need.memory > free.memory {
             return Err(Miss::Memory { free: free.memory });
         }
+        let free = self.without_held_room(host, (job, urgency), need, free)?;
         let Consent { worst_tail, despite } =
             consent(self, (host, view), (job, need.cpu), urgency)?;
         // The router has no reservation. An accepted promise is better off beside it than nowhere.
@@ -412,6 +424,30 @@ impl<'a> Survey<'a> {
                 + if harmful { 0.25 } else { 0.0 },
             measurement_age_ms,
         })
+    }
+
+    /// What is left of `free` beside the room that is held for other jobs' rollbacks. A replica that is owed,
+    /// and has found no other room, matters more than a rollback that may never come.
+    fn without_held_room(
+        &self,
+        host: &Host,
+        (job, urgency): (&Job, Urgency),
+        need: Resources,
+        mut free: Resources,
+    ) -> Result<Resources, Miss<'a>> {
+        if urgency == Urgency::Owed
+            && (job.blocked.is_some() || job.rollout == Rollout::RollingBack)
+        {
+            return Ok(free);
+        }
+        for (job, room) in self.ledger.held_room(host, job.id) {
+            free -= room;
+            if !need.fits(free) {
+                let lacks = if need.cpu > free.cpu { Obstacle::Cpu } else { Obstacle::Memory };
+                return Err(Miss::Held { job, room, lacks });
+            }
+        }
+        Ok(free)
     }
 
     /// The CPU that other jobs' tasks use beyond their reservations, now or at their promised

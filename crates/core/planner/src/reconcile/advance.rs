@@ -124,6 +124,16 @@ impl Roster<'_> {
             (Reason::Outdated, Some(None)) if is_useless && self.job.is_undoing_a_failure() => {
                 Some(Step::Retire)
             }
+            // No drain waits for a best-effort successor that finds no host.
+            (_, Some(None)) if replica.host.draining && !task.class.is_committed() => {
+                let waited = survey.ledger.replacement(task).map(|it| survey.since(it.since));
+                let is_alone = reason == Reason::Draining && self.predecessor(replica).is_none();
+                match is_alone && survey.ledger.starts_successor_first(task) {
+                    true if !allowance.queued.contains(&task.index) => Some(|_| Step::Begin),
+                    true if waited.is_some_and(|it| it < QUEUE_PATIENCE) => None,
+                    _ => Some(Step::Requeue),
+                }
+            }
             (Reason::Moved, Some(None)) => None,
             (_, Some(None)) if allowance.queued.contains(&task.index) => {
                 let goes = allowance.may_make_way
@@ -132,7 +142,7 @@ impl Roster<'_> {
                 allowance.may_make_way &= !goes;
                 goes.then_some(Step::MakeWay)
             }
-            (Reason::Labels | Reason::Draining, Some(None)) if !task.class.is_committed() => {
+            (Reason::Labels, Some(None)) if !task.class.is_committed() => {
                 (is_useless || take_turn()).then_some(Step::Requeue)
             }
             (_, Some(None)) => None,

@@ -30,6 +30,7 @@ mod shortage;
 mod sides;
 mod sizing;
 mod slow_host;
+mod stall;
 mod trial;
 mod turns;
 mod unverified;

@@ -109,8 +109,7 @@ impl Planner {
         (!moved).then_some(evidence)
     }
 
-    /// Gives a replacement that has failed in a drain one other host. Once the old replica has gone,
-    /// only one that keeps exiting moves, since a slow start would only begin again.
+    /// Gives a replacement that has failed in a drain one other host.
     fn retry_replacement(
         &mut self,
         survey: &Survey,
@@ -120,11 +119,8 @@ impl Planner {
         let job = roster.job;
         let owed = survey.ledger.owed_by(job);
         let successors = owed.filter_map(|(index, _)| roster.holders[index as usize].as_ref());
-        let mut untried = successors.filter(|it| {
-            it.task.intent == Intent::Run
-                && (roster.predecessor(it).is_some() || roster.crash_loop(survey, it).is_some())
-                && !survey.ledger.track(it.task).is_move
-        });
+        let mut untried = successors
+            .filter(|it| it.task.intent == Intent::Run && !survey.ledger.track(it.task).is_move);
         if let Some(failed) = untried.find_map(|it| failure(survey, roster, it)) {
             self.try_elsewhere(survey, transaction, job, failed);
         }

@@ -406,9 +406,6 @@ impl Roster<'_> {
             Verdict::Failed(evidence) => Some(evidence),
             Verdict::Proven | Verdict::Pending => None,
         });
-        let is_empty = self.holders.iter().any(Option::is_none);
-        let queued =
-            self.job.queue().next().map(|it| format!("replica {} waits for a host", it.index));
-        failed.or(queued).or(self.job.blocked.clone().filter(|_| is_empty))
+        failed.or_else(|| self.obstacle(survey))
     }
 }

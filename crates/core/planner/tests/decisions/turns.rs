@@ -219,7 +219,9 @@ fn a_host_is_drained_only_once_its_replacements_are_ready() {
         for _ in 0..2 {
             drain(&mut world, &host);
             world.run(5);
-            assert!(world.host(&host).tasks.is_empty() && !is_drained(&world, &host));
+            // A best-effort replica serves on meanwhile.
+            assert_eq!(world.host(&host).tasks.len(), usize::from(fields == "replicas = 1"));
+            assert!(!is_drained(&world, &host));
         }
         world.programs.insert("v1", HEALTHY);
         world.run(5);
@@ -446,17 +448,19 @@ fn steps_of_the_clocks_under_one_leader_do_not_hold_up_a_rollout() {
 }
 
 #[test]
-fn a_drain_lets_a_stop_first_successor_take_its_time() {
-    for (program, moves) in [(TOLD, 0), (Program { starts: false, ..IDLE }, 1)] {
+fn a_drain_moves_a_stop_first_successor_only_once() {
+    for program in [TOLD, Program { starts: false, ..IDLE }] {
         let mut world = serving(3, "class = 'reserved'");
         let (host, first) = (world.ready("web").remove(0), world.tasks("web")[0].id);
         world.programs.insert("v1", program);
         drain(&mut world, &host);
         world.run(1);
-        let successor = world.tasks("web").remove(0);
-        tell(&mut world, &successor, false, 0);
-        world.run(130);
-        assert_eq!(world.tasks("web").pop().unwrap().id.0, first.0 + 1 + moves);
+        for _ in 0..3 {
+            let successor = world.tasks("web").pop().unwrap();
+            tell(&mut world, &successor, false, successor.restarts);
+            world.run(70);
+        }
+        assert_eq!(world.tasks("web").pop().unwrap().id.0, first.0 + 2);
         assert_eq!(world.survey().drain_blockers(world.host(&host)).len(), 1);
         world.programs.insert("v1", HEALTHY);
         world.run(5);
