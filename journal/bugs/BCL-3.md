@@ -22,4 +22,4 @@ The host times a finished life: see [VOU-1](VOU-1.md).
 
 **`rollout.state`** at first still turned `complete` after 2 s. For the minute after a rollout it now asks the outcome's own rule (`Survey::unconfirmed`), of the replicas that the rollout placed.
 Following the whole outcome would turn it back to `in_progress` whenever a host is lost. API clients of services with no check now wait 8 s longer for `complete`.
-The test is `verdicts::a_rollout_with_no_check_is_unconfirmed_until_its_replicas_have_lasted`.
+The test is `verdicts::a_rollout_with_no_check_is_unconfirmed_until_its_replicas_have_lasted`. `deploys::apply_waits_out_a_lone_replica…` timed its fault by the early `complete`, and now does by the reason that comes in its place.

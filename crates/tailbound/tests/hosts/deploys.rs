@@ -129,7 +129,9 @@ async fn apply_waits_out_a_lone_replica_without_a_check_that_dies_seconds_after_
         let mut apply = cluster.command().arg("apply").arg(&file).arg("--wait").spawn().unwrap();
         eventually("the rollout", async || {
             let rollout = cluster.client().job("web").await.ok()?.rollout?;
-            (rollout.version == version && rollout.state == RolloutState::Complete).then_some(())
+            let must_last = rollout.reason?.contains("must last");
+            (rollout.version == version && must_last)
+                .then(|| assert_eq!(rollout.state, RolloutState::InProgress))
         })
         .await;
         if dies {
