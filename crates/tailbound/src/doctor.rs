@@ -196,9 +196,13 @@ fn check_server(report: &mut Report, address: &str, health: &Health) {
         (format!("{server} at {address} runs {version}"), version == env!("CARGO_PKG_VERSION"));
     report.judge("server", same, finding, concat!("this is ", env!("CARGO_PKG_VERSION")));
     if health.history_unwritten {
-        let message =
-            format!("{server} cannot write the latency history; free its disk, or see its log");
-        report.add(Verdict::Failure, "server", message);
+        report.add(Verdict::Failure, "history", format!("{server} {}", servers::UNWRITTEN));
+    }
+    for fault in &health.history_faults {
+        report.add(Verdict::Failure, "history", format!("{server} {fault}"));
+    }
+    for leftover in &health.history_leftovers {
+        report.add(Verdict::Warning, "history", format!("{server} {leftover}"));
     }
     if let Some(epoch) = later_epoch {
         let message = format!(

@@ -93,6 +93,12 @@ bodies! {
         /// Whether its last write of the latency history failed. It still votes and serves.
         #[serde(default)]
         pub history_unwritten: bool,
+        /// What of the latency history is being dropped, has been given up, or is not imported yet.
+        #[serde(default)]
+        pub history_faults: Vec<String>,
+        /// Files on its disk that the latency history does without.
+        #[serde(default)]
+        pub history_leftovers: Vec<String>,
     }
 
     /// The answer to `GET /v1/fleet`: one screen's worth of the whole cluster.

@@ -1,7 +1,7 @@
 //! Takes over the history that a server of release 0.5 or earlier has stored.
 //!
 //! One leader imports one server's from beginning to end, since only its books go with its cells. The next leader
-//! begins again, until the first seal has been committed.
+//! begins again, until the first seal has been committed. After that there is [`crate::LateImport`].
 
 use std::ops::Range;
 
@@ -18,8 +18,8 @@ use crate::{
 };
 
 /// A draft of so many bytes or files is full.
-const MAX_BYTES: usize = 32 << 20;
-const MAX_FILES: usize = 256;
+pub(crate) const MAX_BYTES: usize = 32 << 20;
+pub(crate) const MAX_FILES: usize = 256;
 
 /// What an old history knows of one start of one host.
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,6 +54,8 @@ pub enum Exported {
         /// The first second that it has not settled.
         until: u64,
     },
+    /// So many of the tasks in a job's holes are in a cell too. Release 0.5 has none.
+    Doubts(Vec<(JobId, Range<u64>, u64)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,21 +76,25 @@ pub struct Import {
     drafted: Vec<File>,
 }
 
+pub(crate) fn block_of(start: u64, cells: impl Iterator<Item = (JobId, Stored)>) -> Bytes {
+    let mut block = Builder::default();
+    for (job, cell) in cells {
+        block.push(job, &Row { cells: vec![(start, cell)], ..Row::default() });
+    }
+    block.finish()
+}
+
 impl Import {
     /// Takes the next piece, and says whether [`Import::draft`] is due.
     pub fn push(&mut self, piece: Exported) -> bool {
         match piece {
             Exported::Slice(tier, start, cells) => {
-                let mut block = Builder::default();
-                for (job, cell) in cells {
-                    block.push(job, &Row { cells: vec![(start, cell)], ..Row::default() });
-                }
-                self.slices.push((tier, start, block.finish()));
+                self.slices.push((tier, start, block_of(start, cells.into_iter())));
             }
             Exported::Holes(holes) => holes
                 .into_iter()
                 .for_each(|(job, seconds, tasks)| self.add_hole(job, seconds, tasks)),
-            Exported::Counted(_) | Exported::End { .. } => {}
+            Exported::Counted(_) | Exported::End { .. } | Exported::Doubts(_) => {}
         }
         self.slices.len() >= MAX_FILES
             || self.slices.iter().map(|it| it.2.len()).sum::<usize>() >= MAX_BYTES
@@ -135,9 +141,9 @@ impl Manifest {
         self.progress.until == 0
     }
 
-    /// Whether it goes on from an old history.
+    /// Whether it goes on from the fullest old history, as far as any server has shown.
     pub fn was_imported(&self) -> bool {
-        self.progress.first == Some(0)
+        self.progress.first == Some(0) && !self.has_late_import
     }
 
     pub(crate) fn import(&mut self, Imported { is_first, slices, holes }: &Imported) {
@@ -145,18 +151,24 @@ impl Manifest {
             (self.hours, self.holes) = Default::default();
         }
         self.holes.extend(holes.clone());
-        for &(tier, start, file) in slices {
-            let hour = self.hours.entry(Tier::Hour.start(start)).or_default();
-            if tier == Tier::Hour {
-                (hour.rollup, hour.is_coarse) = (Some(file), true);
-                continue;
-            }
-            let minute = hour.minutes.entry(Tier::Minute.start(start)).or_default();
-            match tier {
-                Tier::Second => {
-                    minute.fresh.push(Part { file, seconds: 1 << (start % Tier::Minute.length()) })
-                }
-                _ => (minute.rollup, minute.is_coarse) = (Some(file), true),
+        slices.iter().for_each(|&(tier, start, file)| self.place(tier, start, file));
+    }
+
+    /// Gives a period that has no cells those of `file`. What is coarse around it has lost its rollup.
+    pub(crate) fn place(&mut self, tier: Tier, start: u64, file: File) {
+        let age = self.progress.age;
+        let hour = self.hours.entry(Tier::Hour.start(start)).or_default();
+        (hour.written, hour.is_coarse) = (age, tier == Tier::Hour);
+        hour.rollup = hour.is_coarse.then_some(file);
+        if hour.is_coarse {
+            return hour.minutes.clear();
+        }
+        let minute = hour.minutes.entry(Tier::Minute.start(start)).or_default();
+        (minute.written, minute.is_coarse) = (age, tier == Tier::Minute);
+        match minute.is_coarse {
+            true => minute.rollup = Some(file),
+            false => {
+                minute.fresh.push(Part { file, seconds: 1 << (start % Tier::Minute.length()) })
             }
         }
     }

@@ -17,11 +17,13 @@ mod calls;
 mod debts;
 mod doubts;
 mod draft;
+mod earlier;
 mod file;
 mod gaps;
 mod ideal;
 mod import;
 mod inbox;
+mod late;
 mod manifest;
 mod pages;
 
@@ -37,16 +39,18 @@ mod waiting;
 
 pub use debts::Life;
 pub use draft::Draft;
+pub use earlier::Period;
 pub use file::{File, Files, Lane, Unreadable};
 pub use ideal::Ideal;
 pub use import::{Counted, Exported, Import};
 pub use inbox::Inbox;
+pub use late::LateImport;
 pub use manifest::{Change, Manifest, Stale};
 
 pub use sealer::{Outcome, Sealer};
 use tailbound_feed::{HOST_RETENTION, Ranges, Receipt, overlap};
 pub use totals::Totals;
-pub use upkeep::Chore;
+pub use upkeep::{Chore, Means, Shortage};
 
 /// For how many seconds the leader remembers what a host may still send.
 const MEMORY: u64 = HOST_RETENTION + 3600;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_feed::Tier;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{File, Lane, MEMORY, Ranges, import::Imported};
+use crate::{File, Lane, MEMORY, Ranges, import::Imported, late::Late};
 
 /// Beyond so many, the seconds between the two nearest count as lost too.
 const MAX_BLIND_STRETCHES: usize = 256;
@@ -126,9 +126,12 @@ pub(crate) enum Edit {
     DropHour {
         hour: u64,
     },
+    /// As `GiveUp`, but a lost second takes its whole minute's coverage with it.
     Lose(Vec<File>),
     Fence,
     Import(Imported),
+    GiveUp(Vec<File>),
+    ImportLate(Box<Late>),
 }
 
 /// An entry of the Raft log. It applies only to the manifest that it was drafted from.
@@ -176,6 +179,8 @@ pub struct Manifest {
     pub(crate) earlier_books: Vec<File>,
     /// Whether one of those is lost. The leader that wrote it still has the books, and writes them again.
     pub(crate) has_torn_books: bool,
+    /// Whether it has taken in a history that it began without.
+    pub(crate) has_late_import: bool,
 }
 
 impl Manifest {
@@ -236,8 +241,10 @@ impl Manifest {
                 self.blind.insert(Tier::Hour.seconds(hour));
             }
             Edit::Import(ref imported) => self.import(imported),
-            Edit::Lose(ref files) => files.iter().for_each(|file| self.lose(*file)),
-            Edit::Fence => self.numbers[Lane::Seals as usize] += 1,
+            Edit::ImportLate(ref late) => self.import_late(late),
+            Edit::Lose(ref files) => files.iter().for_each(|file| self.lose(*file, u64::MAX)),
+            Edit::GiveUp(ref files) => files.iter().for_each(|file| self.lose(*file, 0)),
+            Edit::Fence => self.void_seal(),
         }
         self.blind.widen_to(MAX_BLIND_STRETCHES);
         self.numbers[change.lane() as usize] += 1;
@@ -290,7 +297,7 @@ impl Manifest {
     /// What a server that has only the `held` files can say. Coverage shows what the others hold.
     pub fn within(&self, held: &BTreeSet<File>) -> Self {
         let mut rest = self.clone();
-        self.wanted(held).for_each(|file| rest.lose(file));
+        self.wanted(held).for_each(|file| rest.lose(file, 0));
         rest
     }
 
@@ -299,8 +306,13 @@ impl Manifest {
         self.progress.latest.saturating_sub(MEMORY)..self.progress.latest + HOSTS_AHEAD_SECONDS
     }
 
-    /// Does without a file, by its finer or coarser copy if it has one.
-    fn lose(&mut self, file: File) {
+    /// The seal that is under way can no longer commit, so the sealer goes on from this manifest.
+    pub(crate) fn void_seal(&mut self) {
+        self.numbers[Lane::Seals as usize] += 1;
+    }
+
+    /// Does without a file, by its finer or coarser copy if it has one. A part's loss blinds the seconds of `also` too.
+    fn lose(&mut self, file: File, also: u64) {
         if self.books.take_if(|books| *books == file).is_some() {
             self.forgotten = self.forgotten_without_books();
             (self.earlier_books, self.has_torn_books) = (Vec::new(), false);
@@ -327,9 +339,13 @@ impl Manifest {
                 hour.drop_minutes();
             }
             for (&start, minute) in &mut hour.minutes {
-                if minute.fresh.extract_if(.., |it| it.file == file).count() > 0
-                    || is_lost_for_good(minute)
-                {
+                for part in minute.fresh.extract_if(.., |it| it.file == file) {
+                    let bits = part.seconds | also;
+                    let lost =
+                        Tier::Minute.seconds(start).filter(|it| bits >> (it - start) & 1 == 1);
+                    lost.for_each(|second| self.blind.insert(second..second + 1));
+                }
+                if is_lost_for_good(minute) {
                     self.blind.insert(Tier::Minute.seconds(start));
                 }
                 if minute.rollup.take_if(|it| *it == file).is_some() {

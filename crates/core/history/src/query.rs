@@ -66,6 +66,9 @@ struct Reading<'a, F> {
     holes: Vec<Reader<'a, F>>,
     /// The seconds whose holes are all known.
     known: Ranges,
+    /// The seconds of which something was lost. Those before `lost_until` are listed, even if nothing is left.
+    lost: Ranges,
+    lost_until: u64,
     /// An earlier silence is one window, however long it is.
     listed_from: u64,
     /// Whether it leaves out the seconds in which a job had no replica at all.
@@ -121,7 +124,11 @@ impl<F: Files> Reading<'_, F> {
     ) -> Vec<Window> {
         let (mut cells, mut windows, mut reached) = (cells.into_iter().peekable(), Vec::new(), 0);
         loop {
-            let hole = holes.next(reached.max(self.grid.range.start).max(own_from));
+            let from = reached.max(self.grid.range.start).max(own_from);
+            let mut lost =
+                self.lost.iter().map(|it| it.start.max(from)..it.end.min(self.lost_until));
+            let hole = holes.next(from).into_iter().chain(lost.find(|it| !it.is_empty()));
+            let hole = hole.min_by_key(|it| it.start);
             let hole = hole.filter(|hole| hole.start < self.grid.range.end);
             let cell = cells.peek().map(|((start, _), _)| *start);
             let Some(first) = cell.into_iter().chain(hole.as_ref().map(|it| it.start)).min() else {
@@ -218,7 +225,8 @@ impl Manifest {
             now_second,
             files,
         )?;
-        let mut reading = Reading { skips_taskless: true, ..reading };
+        let lost_until = names.of_cell(query.job).map_or(u64::MAX, Named::until);
+        let mut reading = Reading { skips_taskless: true, lost_until, ..reading };
         let mut windows = reading.windows((query.job, own_from), query.which)?;
         // A second that has begun but has no data must show as unmeasured, not as absent.
         let started = query.started.iter().min().map_or(u64::MAX, |first| *first.max(&query.from));
@@ -308,7 +316,10 @@ impl Manifest {
     ) -> Result<Account, Unreadable> {
         // A task that has had no request vouches for a second just as that settles.
         let end = seconds.end.min(self.settled_until().saturating_sub(1)).max(seconds.start);
-        let start = self.first_kept(&seconds).unwrap_or(end).min(end);
+        let lost = self.lost().iter().find(|it| overlap(it, &seconds) > 0);
+        let first =
+            self.first_kept(&seconds).into_iter().chain(lost.map(|it| it.start.max(seconds.start)));
+        let start = first.fold(end, u64::min);
         let names: Names = load(files, self.names)?;
         let named = names.0.iter().filter(|(_, named)| only.is_none_or(|only| named.name == *only));
         let mut jobs =
@@ -324,6 +335,8 @@ impl Manifest {
         account.attempts = batch.finish().attempts();
         let mut past = Past { manifest: self, files, end: start, spans: Vec::new() };
         for (job, named) in jobs {
+            // Nothing says that the job had callers.
+            reading.lost_until = if names.0.contains_key(&job) { named.until() } else { 0 };
             let record = reading.record((job, named.from))?;
             let mut gaps = past.gaps((job, named.from), &record, &reading)?;
             for window in reading.cut(record, named.from, Which::Requests) {
@@ -371,6 +384,8 @@ impl Manifest {
             cells,
             holes,
             known: self.known(),
+            lost: self.lost(),
+            lost_until: 0,
             skips_taskless: false,
             listed_from: self.settled_until().saturating_sub(LISTED_SECONDS),
         })
@@ -421,7 +436,7 @@ impl Manifest {
         all
     }
 
-    fn known(&self) -> Ranges {
+    pub(crate) fn known(&self) -> Ranges {
         // After a step back, the coming seconds have been settled before, and will be again.
         let (mut unknown, until) = (self.blind.clone(), self.progress.until);
         unknown.insert(until..until + STRIDE_SECONDS);

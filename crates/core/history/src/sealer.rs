@@ -147,7 +147,7 @@ impl Sealer {
                 self.progress.settled = known;
                 self.books.resume(until);
             }
-            Exported::Slice(..) | Exported::Holes(_) => {}
+            Exported::Slice(..) | Exported::Holes(_) | Exported::Doubts(_) => {}
         }
     }
 

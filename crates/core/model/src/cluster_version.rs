@@ -99,6 +99,9 @@ pub const ADDED: &[Added] = &[
     (4, "Holdings", "bare"),
     (4, "Track", "last_life"),
     (4, "Progress", "vacated"),
+    (4, "Edit", "GiveUp"),
+    (4, "Edit", "ImportLate"),
+    (4, "Manifest", "has_late_import"),
 ];
 
 /// The version of this program.

@@ -5,6 +5,7 @@
 mod expected;
 mod export;
 mod header;
+mod overlay;
 mod tables;
 
 use std::{
@@ -15,7 +16,7 @@ use std::{
 
 use redb::{Database, ReadableDatabase};
 
-use self::{header::Header, tables::Tables};
+use self::{header::Header, overlay::Overlay, tables::Tables};
 
 /// The kernel's cache serves the rest.
 const PAGE_CACHE_BYTES: usize = 4 << 20;
@@ -46,7 +47,7 @@ impl<E: Into<redb::Error>> From<E> for Error {
     }
 }
 
-/// The file, as its last checkpoint left it. Only one may be open at a time.
+/// The file, as its last checkpoint left it. It is only read.
 pub struct Archive {
     tables: Tables,
     header: Header,
@@ -68,27 +69,22 @@ impl Archive {
         folder.join("history.redb")
     }
 
-    /// `None` if the folder has no history. A file that is damaged as a whole is renamed, and counts as none.
+    /// `None` if the folder has no history.
     pub fn open(folder: &Path) -> Result<Option<Self>, Error> {
-        let path = Self::path(folder);
-        if !path.try_exists()? {
-            return Ok(None);
-        }
-        let opened = unless_it_panics(|| {
-            let database = Database::builder().set_cache_size(PAGE_CACHE_BYTES).open(&path)?;
+        let file = match Overlay::open(&Self::path(folder)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        unless_it_panics(|| {
+            let database =
+                Database::builder().set_cache_size(PAGE_CACHE_BYTES).create_with_backend(file)?;
             let found = Tables::open(&database.begin_read()?)?;
             Ok(found.map(|(tables, header)| Self {
                 tables,
                 header,
                 _database: Guarded(Some(database)),
             }))
-        });
-        if let Err(error @ Error::Damaged(_)) = &opened {
-            tracing::warn!("the earlier release's latency history is set aside: {error}");
-            std::fs::rename(&path, path.with_extension("damaged"))?;
-            return Ok(None);
-        }
-        opened
+        })
     }
 
     /// Of two servers' histories, the one with the higher weight is the fuller.

@@ -182,6 +182,14 @@ impl<S: StateMachine> Consensus<S> {
         self.0.replica.seats()
     }
 
+    /// The names of the voters. While the membership changes there are two sets, and a write needs a majority of each.
+    pub fn voter_sets(&self) -> Vec<Vec<String>> {
+        let stored = self.0.replica.latest_membership();
+        let name = |id| Some(stored.get_node(id)?.name.clone());
+        let sets = stored.membership().get_joint_config().iter();
+        sets.map(|set| set.iter().filter_map(name).collect()).collect()
+    }
+
     /// The servers that have lost their seats to a removal, and when that was ordered.
     pub fn departed(&self) -> Vec<(crate::Member, tailbound_model::Version)> {
         let Ok((session, _)) = self.0.replica.running() else { return Vec::new() };
@@ -210,21 +218,19 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
-    /// The latest cluster version that every member has, if all of them answer.
-    pub async fn common_version(&self) -> Option<u32> {
-        let ask = async |seat: Seat| match peers::call(
-            &self.0.replica,
-            &seat.member.peer_address,
-            &Request::RollCall,
-        )
-        .await
-        {
+    /// The latest cluster version that a member has, if it answers.
+    pub async fn version_of(&self, seat: &Seat) -> Option<u32> {
+        match peers::call(&self.0.replica, &seat.member.peer_address, &Request::RollCall).await {
             Ok(Response::Present(it)) if it.member.name == seat.member.name => Some(it.version),
             _ => None,
-        };
-        let others =
-            self.members().into_iter().filter(|it| it.member.name != self.0.replica.me.name);
-        let versions = futures::future::join_all(others.map(ask)).await;
+        }
+    }
+
+    /// The latest cluster version that every member has, if all of them answer.
+    pub async fn common_version(&self) -> Option<u32> {
+        let members = self.members();
+        let others = members.iter().filter(|it| it.member.name != self.0.replica.me.name);
+        let versions = futures::future::join_all(others.map(|it| self.version_of(it))).await;
         versions.into_iter().chain([Some(tailbound_model::cluster_version::LATEST)]).min()?
     }
 

@@ -161,10 +161,14 @@ impl Replica {
     }
 
     /// Raft's word of a membership can come after the state that follows it has been published.
-    pub fn seats(&self) -> Vec<Seat> {
+    pub fn latest_membership(&self) -> StoredMembership {
         let applied = self.session().map(|session| session.seating.borrow().membership.clone());
         let logged = self.state.lock().membership.clone();
-        let membership = applied.ok().filter(|it| it.log_id() > logged.log_id()).unwrap_or(logged);
+        applied.ok().filter(|it| it.log_id() > logged.log_id()).unwrap_or(logged)
+    }
+
+    pub fn seats(&self) -> Vec<Seat> {
+        let membership = self.latest_membership();
         let seat = |(id, member): (&ServerId, &Member)| Seat {
             member: member.clone(),
             voter: membership.voter_ids().any(|voter| voter == *id),

@@ -1,7 +1,7 @@
 //! The history's files on one disk. Every call blocks on it.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, DirBuilder},
     io::{self, Write},
     ops::Range,
@@ -13,31 +13,37 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tailbound_history::{File, Files, Manifest, Unreadable};
+use tokio::time::Instant;
 
-use crate::room::Room;
+use crate::room::{self, Gauge, Room};
 
-const MANIFEST: &str = "manifest";
+pub(crate) const MANIFEST: &str = "manifest";
 
 /// A folder of immutable files. One appears under its name only when it is whole and synced.
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
     held: Mutex<BTreeSet<File>>,
-    /// Files that were held until a read failed. They stay on the disk, since the next read may succeed.
-    unreadable: Mutex<BTreeSet<File>>,
+    /// Files that were held until a read failed, and when that was. They stay, since the next read may succeed.
+    unreadable: Mutex<BTreeMap<File, Instant>>,
+    gauge: Gauge,
     log_needs: AtomicU64,
     drafts: AtomicU64,
     /// Why the last write failed, if it did.
     trouble: Mutex<Option<String>>,
-    /// The room that its files took when the disk ran short, for as long as it is.
-    cramped_at: Mutex<Option<u64>>,
+}
+
+/// A crash may have left names that are not synced, and this start will say that they are.
+fn create(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    [path, &path.join("..")].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())
 }
 
 impl Folder {
     /// The one in a server's `data` folder.
     pub fn open(data: &Path) -> io::Result<Self> {
         let path = data.join("history");
-        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        create(&path)?;
         let mut held = BTreeSet::new();
         for entry in fs::read_dir(&path)? {
             let path = entry?.path();
@@ -47,18 +53,29 @@ impl Folder {
                 held.extend(path.file_name().and_then(|name| name.to_str()?.parse::<File>().ok()));
             }
         }
-        // A crash may have left names that are not synced, and this start will say that they are.
-        [&path, &path.join("..")].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())?;
-        let (unreadable, log_needs, drafts, trouble, cramped_at) = Default::default();
+        let (unreadable, log_needs, drafts, trouble) = Default::default();
         Ok(Self {
             path,
+            gauge: room::ask_kernel,
             held: Mutex::new(held),
             unreadable,
             log_needs,
             drafts,
             trouble,
-            cramped_at,
         })
+    }
+
+    /// The same folder on a disk that only the `gauge` knows, such as a test's.
+    pub fn measured_by(self, gauge: Gauge) -> Self {
+        Self { gauge, ..self }
+    }
+
+    fn room(&self) -> io::Result<Room> {
+        Ok(Room::of((self.gauge)(&self.path)?, self.log_needs.load(Relaxed)))
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
     }
 
     /// From now on it leaves at least this much of the disk free, however small the disk is.
@@ -79,8 +96,31 @@ impl Folder {
     /// Those, and the ones that it could not read.
     pub(crate) fn on_disk(&self) -> BTreeSet<File> {
         let mut all = self.held();
-        all.extend(self.unreadable.lock().iter());
+        all.extend(self.unreadable.lock().keys());
         all
+    }
+
+    /// The files that it could not read, each with when that first failed.
+    pub(crate) fn unreadable(&self) -> BTreeMap<File, Instant> {
+        self.unreadable.lock().clone()
+    }
+
+    /// Forgets the files that somebody has deleted, and makes the folder again if that has gone too.
+    pub(crate) fn notice_deletions(&self) -> io::Result<()> {
+        let mut gone = self.held();
+        let entries = match fs::read_dir(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                create(&self.path).map(|()| None)
+            }
+            entries => entries.map(Some),
+        };
+        for entry in entries?.into_iter().flatten() {
+            entry?.file_name().to_str().and_then(|it| it.parse().ok()).map(|it| gone.remove(&it));
+        }
+        // A listing may miss a file that is being replaced.
+        gone.retain(|file| matches!(self.path.join(file.to_string()).try_exists(), Ok(false)));
+        gone.into_iter().for_each(|file| self.forget(file));
+        Ok(())
     }
 
     /// Returns once the files would outlast a power cut.
@@ -101,16 +141,17 @@ impl Folder {
             return Ok(());
         }
         let bytes = new.iter().map(|(file, _)| file.room()).sum();
-        Room::of(&self.path, self.log_needs.load(Relaxed))?.take(bytes)?;
+        self.room()?.take(bytes)?;
         for (file, content) in &new {
             self.put(&file.to_string(), content)?;
         }
         fs::File::open(&self.path)?.sync_all()?;
         self.held.lock().extend(new.iter().map(|(file, _)| file));
+        new.iter().for_each(|(file, _)| _ = self.unreadable.lock().remove(file));
         Ok(())
     }
 
-    fn put(&self, name: &str, content: &[u8]) -> io::Result<()> {
+    pub(crate) fn put(&self, name: &str, content: &[u8]) -> io::Result<()> {
         let draft = self.path.join(format!("{}.new", self.drafts.fetch_add(1, Relaxed)));
         let written = fs::File::create(&draft).and_then(|mut it| {
             it.write_all(content)?;
@@ -125,14 +166,9 @@ impl Folder {
         self.held.lock().iter().map(File::room).sum()
     }
 
-    /// The most that the history should take of this disk. On one that is short, it stays as large as it was.
+    /// The most that the history should take of this disk. It is 0 if no drop would make room.
     pub(crate) fn limit(&self) -> u64 {
-        let room = Room::of(&self.path, self.log_needs.load(Relaxed));
-        let mut cramped_at = self.cramped_at.lock();
-        *cramped_at = room
-            .is_ok_and(|it| it.is_cramped())
-            .then(|| cramped_at.unwrap_or_else(|| self.bytes()));
-        cramped_at.unwrap_or(u64::MAX)
+        self.room().map_or(u64::MAX, |it| it.limit(self.bytes()))
     }
 
     /// Keeps a copy of a manifest beside its files, since a backup's names files that are long gone.
@@ -141,28 +177,34 @@ impl Folder {
         fs::File::open(&self.path)?.sync_all()
     }
 
-    /// The last manifest that was saved, unless there is none or it is damaged.
+    /// The last manifest that was saved, if any. One that is damaged is an error.
     pub fn saved(&self) -> io::Result<Option<Manifest>> {
         match fs::read(self.path.join(MANIFEST)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            content => Ok(Manifest::from_bytes(&content?)),
+            content => {
+                Manifest::from_bytes(&content?).map(Some).ok_or(io::ErrorKind::InvalidData.into())
+            }
         }
     }
 
     /// One that cannot be deleted is found again at the next start.
     pub(crate) fn remove(&self, files: &[File]) {
         for file in files {
-            self.held.lock().remove(file);
-            self.unreadable.lock().remove(file);
+            self.forget(*file);
             drop(fs::remove_file(self.path.join(file.to_string())));
         }
+    }
+
+    pub(crate) fn forget(&self, file: File) {
+        self.held.lock().remove(&file);
+        self.unreadable.lock().remove(&file);
     }
 
     /// All of a file, or `None` if this disk surely has no sound copy.
     pub(crate) fn load(&self, file: File) -> io::Result<Option<Bytes>> {
         let content = match fs::read(self.path.join(file.to_string())) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.held.lock().remove(&file);
+                self.forget(file);
                 return Ok(None);
             }
             content => content.inspect_err(|error| self.note_unreadable(file, error))?,
@@ -172,7 +214,7 @@ impl Folder {
             self.remove(&[file]);
             return Ok(None);
         }
-        if self.unreadable.lock().remove(&file) {
+        if self.unreadable.lock().remove(&file).is_some() {
             self.held.lock().insert(file);
         }
         Ok(Some(content.into()))
@@ -184,7 +226,7 @@ impl Folder {
             tracing::warn!(
                 "cannot read the history's file {file}, which will be copied from a peer: {error}"
             );
-            self.unreadable.lock().insert(file);
+            self.unreadable.lock().insert(file, Instant::now());
         }
     }
 }

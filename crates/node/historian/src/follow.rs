@@ -22,6 +22,8 @@ const SCRUBBED_BYTES_PER_SECOND: u64 = 100 << 10;
 const IDLE: Duration = Duration::from_secs(1);
 /// A restore after a crash of every server lacks at most this much of the history.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A file that has given errors for so long is set aside, and counts as one that this server lacks.
+const UNREADABLE_BORNE: Duration = Duration::from_secs(15);
 
 impl<C: Cluster> Historian<C> {
     /// Runs for as long as the server does, once the cluster's version lets it.
@@ -30,26 +32,40 @@ impl<C: Cluster> Historian<C> {
         while self.fence().await.is_err() {
             sleep(RETRY).await;
         }
-        // They may be of another epoch, whose numbers mean nothing here. No draft that counted on them can commit now.
-        let manifest = self.pin();
-        let strays = Vec::from_iter(found.difference(&manifest.files().collect()).copied());
-        *self.totals.lock() = Totals::after(&manifest);
-        drop(manifest);
-        self.aside(move |this| {
-            // The saved copy may name some of them.
-            let manifest = this.pin();
-            if !manifest.awaits_import() && this.folder.save(&manifest).is_ok() {
-                *this.saved.lock() = Some(manifest);
-            }
-            this.folder.remove(&strays);
-        })
-        .await;
+        *self.totals.lock() = Totals::after(&self.pin());
+        let found = Arc::new(found);
+        loop {
+            let found = found.clone();
+            let Err(error) = self.aside(move |this| this.clear_strays(&found)).await else { break };
+            tracing::warn!("cannot set another history's files aside: {error}");
+            sleep(SAVE_INTERVAL).await;
+        }
         tokio::select! {
             never = self.keep_copying() => never,
             never = self.keep_totals() => never,
             never = self.keep_saving() => never,
+            never = self.keep_examining() => never,
+            never = self.keep_looking() => never,
             never = async { self.arrive().await; self.keep_scrubbing().await } => never,
         }
+    }
+
+    /// Of the files `found` at the start, deletes the history's leftovers and sets aside those of any other. No draft
+    /// that counted on them can commit after the fence, and their numbers may be of another epoch.
+    fn clear_strays(&self, found: &BTreeSet<File>) -> io::Result<()> {
+        let (manifest, saved) = (self.pin(), self.folder.saved());
+        let strays = Vec::from_iter(found.difference(&manifest.files().collect()).copied());
+        let foreign = match &saved {
+            Ok(saved) => manifest.foreign(saved.as_ref(), &strays),
+            Err(_) => strays.clone(),
+        };
+        if !foreign.is_empty() {
+            self.folder.set_aside(&foreign, &saved.ok().flatten().unwrap_or_default())?;
+        }
+        // The saved copy may name some of them.
+        self.save_as_it_is(manifest);
+        self.folder.remove(&strays);
+        Ok(())
     }
 
     /// Has the leader commit [`Change::fence`], and returns once this server has applied that.
@@ -92,13 +108,39 @@ impl<C: Cluster> Historian<C> {
         if !is_whole || manifest.awaits_import() || timeout(IDLE, are_here).await.is_err() {
             return;
         }
-        self.aside(move |this| {
-            let mut saved = this.saved.lock();
-            if saved.as_ref() != Some(&manifest) && this.folder.save(&manifest).is_ok() {
-                this.remove_imported(saved.insert(manifest));
+        self.aside(move |this| this.save_as_it_is(manifest)).await;
+    }
+
+    /// The files that only the last copy names may go after this.
+    fn save_as_it_is(&self, manifest: Arc<Manifest>) {
+        let mut saved = self.saved.lock();
+        let is_news = saved.as_ref() != Some(&manifest) && !manifest.awaits_import();
+        if is_news && self.folder.save(&manifest).is_ok() {
+            *saved = Some(manifest);
+        }
+    }
+
+    async fn keep_examining(self: &Arc<Self>) -> Infallible {
+        loop {
+            self.aside(|this| {
+                drop(this.folder.notice_deletions());
+                this.set_unreadable_aside();
+                *this.findings.lock() = this.examine().into();
+            })
+            .await;
+            sleep(IDLE).await;
+        }
+    }
+
+    /// While the disk or the process fails as a whole, this fails too, and so nothing is given up.
+    fn set_unreadable_aside(&self) {
+        let all = self.folder.unreadable();
+        if all.values().any(|since| since.elapsed() >= UNREADABLE_BORNE) {
+            let bad = Vec::from_iter(all.into_keys().filter(|it| self.folder.load(*it).is_err()));
+            if !bad.is_empty() {
+                drop(self.folder.set_aside(&bad, &self.pin()));
             }
-        })
-        .await;
+        }
     }
 
     /// Its disk may be empty, old or damaged, and nothing but reading it all would tell.
@@ -174,6 +216,16 @@ impl<C: Cluster> Historian<C> {
         manifest.wanted(&held).collect()
     }
 
+    /// The room that is lacking may be taken by files that only the saved manifest names.
+    fn free_saved(&self) {
+        let (saved, manifest) = (self.saved.lock().clone(), self.pin());
+        let garbage = manifest.garbage(&self.folder.held());
+        if saved.is_some_and(|it| it.files().any(|file| garbage.binary_search(&file).is_ok())) {
+            self.saved.lock().take();
+            self.save_as_it_is(manifest);
+        }
+    }
+
     /// Returns whether it stored any. A peer that fails goes last.
     async fn copy(self: &Arc<Self>, batch: &[File], peers: &mut [Peer]) -> bool {
         let held = self.folder.held();
@@ -183,6 +235,7 @@ impl<C: Cluster> Historian<C> {
                 Ok(copies) => {
                     lacking.retain(|file| copies.iter().all(|(copied, _)| copied != file));
                     if self.aside(move |this| this.folder.store(&copies)).await.is_err() {
+                        self.aside(Self::free_saved).await;
                         return false;
                     }
                 }

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 
-use tailbound_history::{Chore, Draft, File, Manifest, Outcome, Sealer};
+use tailbound_history::{Chore, Draft, File, Manifest, Means, Outcome, Sealer};
 use tailbound_model::HostName;
 use tailbound_transport::clock;
 use tokio::{
@@ -58,6 +58,7 @@ impl<C: Cluster> Historian<C> {
         tokio::select! {
             never = self.keep_sealing(term) => never,
             never = self.keep_up(term) => never,
+            never = self.keep_importing(term) => never,
             never = self.step_aside_when_full() => never,
         }
     }
@@ -77,14 +78,15 @@ impl<C: Cluster> Historian<C> {
         }
     }
 
-    /// The least of the configured size and what a majority's disks can take.
-    fn max_bytes(&self) -> u64 {
+    /// It has what a majority's disks can take, unless no drop would make room on those.
+    pub(crate) fn means(&self) -> Means {
         let (limits, members) = (self.limits.lock().clone(), self.cluster.members());
         let limit = |name: &HostName| limits.get(name).copied().unwrap_or(u64::MAX);
         let mut all = Vec::from_iter(members.iter().map(limit));
         all.sort_unstable();
-        all.get(all.len().saturating_sub(1) / 2)
-            .map_or(self.max_bytes, |most| self.max_bytes.min(*most))
+        let disks = all.get(all.len().saturating_sub(1) / 2).copied().filter(|it| *it > 0);
+        let lacking = self.pin().wanted(&self.folder.held()).collect();
+        Means { size: self.max_bytes, disks: disks.unwrap_or(u64::MAX), lacking }
     }
 
     async fn carry(
@@ -191,7 +193,7 @@ impl<C: Cluster> Historian<C> {
             loop {
                 // Seals get dearer as hosts seem later, so they may never take most of the time from a backlog.
                 sealer = counter.until(due, drafting.max(SEAL_INTERVAL), sealer).await;
-                while self.pin().is_full(self.max_bytes()) {
+                while self.pin().is_full(self.means()) {
                     sleep(RETRY).await;
                 }
                 let (began, sealed) = (Instant::now(), counter.counted());
@@ -246,10 +248,15 @@ impl<C: Cluster> Historian<C> {
                         "no server has {} of the history's files; coverage will show what they held",
                         files.len()
                     );
-                    Some(Chore::lose(files))
+                    let noted = files.clone();
+                    drop(self.aside(move |this| this.folder.note_loss(&noted)).await);
+                    Some(match self.cluster.is_upgraded() {
+                        true => Chore::give_up(files),
+                        false => Chore::lose(files),
+                    })
                 }
                 None if manifest.awaits_import() => None,
-                None => manifest.next_chore(self.max_bytes()),
+                None => manifest.next_chore(self.means()),
             };
             let Some(chore) = chore else {
                 drop((manifest, timeout(SEAL_INTERVAL, changes.changed()).await));
@@ -276,7 +283,7 @@ impl<C: Cluster> Historian<C> {
     async fn drop_is_due(&self) {
         loop {
             sleep(SEAL_INTERVAL).await;
-            if self.pin().next_chore(self.max_bytes()).is_some_and(|chore| chore.only_drops()) {
+            if self.pin().next_chore(self.means()).is_some_and(|chore| chore.only_drops()) {
                 return;
             }
         }

@@ -3,7 +3,10 @@
 //! Every server runs [`Historian::follow`], which copies and deletes files, and [`Historian::serve`] for each peer that
 //! dials it. The leader also runs [`Historian::lead`]. All that touches the disk or merges runs on threads of its own.
 
+mod aside;
 mod count;
+mod earlier;
+mod findings;
 mod folder;
 mod follow;
 mod import;
@@ -30,7 +33,7 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-pub use self::{folder::Folder, intake::Intake};
+pub use self::{findings::Findings, folder::Folder, intake::Intake, room::Gauge};
 
 /// The pause before anything that has failed is tried again.
 const RETRY: Duration = Duration::from_millis(100);
@@ -45,6 +48,8 @@ pub trait Cluster: Send + Sync + 'static {
     fn leader(&self) -> Option<(HostName, u64)>;
     /// Returns once this server has applied all that was committed before the call.
     fn catch_up(&self) -> impl Future<Output = io::Result<()>> + Send;
+    /// Whether the cluster's version is 4 or later, so that no server is of release 0.6.
+    fn is_upgraded(&self) -> bool;
     /// Asks another server to lead.
     fn hand_over(&self) -> impl Future<Output = ()> + Send;
     /// The wait for the next seal, which should come just after hosts' deltas do.
@@ -69,8 +74,11 @@ pub struct Historian<C> {
     cluster: C,
     name: HostName,
     folder: Folder,
-    /// The server's data folder, which may have what an earlier release stored. It is locked while that is open.
-    data: Mutex<PathBuf>,
+    /// The server's data folder, which may have what an earlier release stored.
+    data: PathBuf,
+    /// The other histories on this disk, as last seen.
+    earlier: Mutex<BTreeMap<PathBuf, earlier::Found>>,
+    findings: Mutex<Arc<Findings>>,
     max_bytes: u64,
     /// What each server last said that its disk can take.
     limits: Mutex<HashMap<HostName, u64>>,
@@ -95,12 +103,14 @@ impl<C: Cluster> Historian<C> {
         max_bytes: u64,
     ) -> Arc<Self> {
         let (limits, totals, saved, pinned, is_whole) = Default::default();
-        let data = Mutex::new(data.into());
+        let (earlier, findings) = Default::default();
         Arc::new(Self {
             cluster,
             name,
             folder,
-            data,
+            data: data.into(),
+            earlier,
+            findings,
             max_bytes,
             limits,
             intake,
@@ -125,6 +135,11 @@ impl<C: Cluster> Historian<C> {
     /// Its files.
     pub fn folder(&self) -> &Folder {
         &self.folder
+    }
+
+    /// What an operator should know, as of a second ago.
+    pub fn findings(&self) -> Arc<Findings> {
+        self.findings.lock().clone()
     }
 
     /// Whether this server has had every file at some time since its start, so that another may leave or lose its disk.

@@ -1,6 +1,6 @@
 //! Files on their way between two servers.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -30,6 +30,10 @@ enum Request {
     Weigh,
     /// The answers are the pieces of that history.
     Export,
+    /// If it has a history that is still to be imported, the answer is the seconds whose deltas that may have counted.
+    Owed,
+    /// The answers are the pieces that are owed of that history.
+    ExportOwed,
 }
 
 async fn send(to: &mut Connection, message: &impl Serialize) -> io::Result<()> {
@@ -56,6 +60,28 @@ async fn recv_content(from: &mut Connection, file: File) -> io::Result<(File, By
         true => Ok((file, content.into())),
         false => Err(io::Error::other(format!("{file} was damaged on the way"))),
     }
+}
+
+async fn recv_pieces(mut from: Connection, pieces: mpsc::Sender<Exported>) -> io::Result<()> {
+    while let Some(piece) = timeout(EXPORT_PATIENCE, from.recv()).await?? {
+        pieces.send(piece).await.map_err(|_| io::ErrorKind::Interrupted)?;
+    }
+    Ok(())
+}
+
+async fn send_pieces<F: Future<Output = io::Result<()>>>(
+    to: &mut Connection,
+    export: impl FnOnce(mpsc::Sender<Exported>) -> F,
+) -> io::Result<()> {
+    let (pieces, mut exported) = mpsc::channel(1);
+    let sending = async {
+        while let Some(piece) = exported.recv().await {
+            timeout(EXPORT_PATIENCE, to.send(&Some(piece))).await??;
+        }
+        Ok(())
+    };
+    tokio::try_join!(export(pieces), sending)?;
+    send(to, &None::<Exported>).await
 }
 
 /// A connection to a peer, which is dialled again after any failure or cancellation.
@@ -99,8 +125,22 @@ impl Peer {
     }
 
     pub async fn weigh(&mut self, cluster: &impl Cluster) -> io::Result<Option<u64>> {
-        // A file that was not closed is repaired first, however long that takes.
-        self.ask(cluster, Request::Weigh).await?.recv().await
+        recv(&mut self.ask(cluster, Request::Weigh).await?).await
+    }
+
+    pub async fn owed(&mut self, cluster: &impl Cluster) -> io::Result<Option<Range<u64>>> {
+        let mut connection = self.ask(cluster, Request::Owed).await?;
+        let deltas = recv(&mut connection).await?;
+        self.idle = Some(connection);
+        Ok(deltas)
+    }
+
+    pub async fn export_owed(
+        &mut self,
+        cluster: &impl Cluster,
+        pieces: mpsc::Sender<Exported>,
+    ) -> io::Result<()> {
+        recv_pieces(self.ask(cluster, Request::ExportOwed).await?, pieces).await
     }
 
     pub async fn export(
@@ -108,11 +148,7 @@ impl Peer {
         cluster: &impl Cluster,
         pieces: mpsc::Sender<Exported>,
     ) -> io::Result<()> {
-        let mut connection = self.ask(cluster, Request::Export).await?;
-        while let Some(piece) = timeout(EXPORT_PATIENCE, connection.recv()).await?? {
-            pieces.send(piece).await.map_err(|_| io::ErrorKind::Interrupted)?;
-        }
-        Ok(())
+        recv_pieces(self.ask(cluster, Request::Export).await?, pieces).await
     }
 
     /// Those of the files that it has. It surely has no sound copy of the others.
@@ -155,6 +191,11 @@ impl<C: Cluster> Historian<C> {
                         files.push(recv_content(&mut peer, file).await?);
                     }
                     let (stored, limit) = self.store(files.into()).await;
+                    // A leader of release 0.6 drops counts too, once they take nearly half of this.
+                    let limit = match self.cluster.is_upgraded() {
+                        true => limit,
+                        false => limit.max(3 * self.pin().counts_room()),
+                    };
                     send(&mut peer, &(stored.map_err(|error| error.to_string()), limit)).await?;
                 }
                 Request::Fence => {
@@ -163,17 +204,11 @@ impl<C: Cluster> Historian<C> {
                         .await?;
                 }
                 Request::Weigh => send(&mut peer, &self.weigh().await).await?,
-                Request::Export => {
-                    let (pieces, mut exported) = mpsc::channel(1);
-                    let sending = async {
-                        while let Some(piece) = exported.recv().await {
-                            timeout(EXPORT_PATIENCE, peer.send(&Some(piece))).await??;
-                        }
-                        Ok(())
-                    };
-                    tokio::try_join!(self.export(pieces), sending)?;
-                    send(&mut peer, &None::<Exported>).await?;
+                Request::Export => send_pieces(&mut peer, |it| self.export_archive(it)).await?,
+                Request::Owed => {
+                    send(&mut peer, &self.aside(|this| Some(this.owed()?.2)).await).await?
                 }
+                Request::ExportOwed => send_pieces(&mut peer, |it| self.export_owed(it)).await?,
                 Request::Fetch(names) => {
                     for file in names {
                         let content = self.aside(move |this| this.folder.load(file)).await?;

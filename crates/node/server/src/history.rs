@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rayon::iter::Either;
 use tailbound_consensus::{Consensus, Source};
@@ -24,7 +25,7 @@ use tailbound_wire::{Absence, Absences, Phase};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -39,6 +40,8 @@ const FIRST_WINDOW_SECONDS: u64 = 2;
 const SEALED_AT_MS: u64 = 600;
 /// The time between looks at whether this server still leads.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
+/// The wait for another server's word on its history.
+const ANSWER_AWAITED: Duration = Duration::from_secs(1);
 
 /// One server's latency history.
 pub type History = Arc<Historian<Seat>>;
@@ -58,12 +61,6 @@ impl Seat {
 
     fn replica(&self) -> Arc<Replica> {
         self.replica.upgrade().expect("a running server is never dropped")
-    }
-
-    fn names(&self, only_voters: bool) -> Vec<HostName> {
-        let seats =
-            self.replica().consensus.members().into_iter().filter(|it| it.voter || !only_voters);
-        seats.filter_map(|seat| seat.member.name.parse().ok()).collect()
     }
 }
 
@@ -94,6 +91,10 @@ impl Cluster for Seat {
         self.replica().consensus.read().await.map(drop).map_err(io::Error::other)
     }
 
+    fn is_upgraded(&self) -> bool {
+        self.replica().applied().cluster_version() >= 4
+    }
+
     async fn hand_over(&self) {
         self.replica().consensus.hand_over().await;
     }
@@ -103,11 +104,13 @@ impl Cluster for Seat {
     }
 
     fn members(&self) -> Vec<HostName> {
-        self.names(false)
+        let seats = self.replica().consensus.members();
+        seats.iter().filter_map(|seat| seat.member.name.parse().ok()).collect()
     }
 
     fn voters(&self) -> Vec<Vec<HostName>> {
-        vec![self.names(true)]
+        let sets = self.replica().consensus.voter_sets();
+        sets.iter().map(|set| set.iter().filter_map(|name| name.parse().ok()).collect()).collect()
     }
 
     async fn dial(&self, server: &HostName) -> io::Result<Connection> {
@@ -168,8 +171,11 @@ pub fn open(
 /// What takes the place of a backup's manifest, whose files are long gone. The folder may have later ones.
 pub fn after_restore(data: &Path, source: &Source) -> Result<Option<Manifest>> {
     let Source::Backup(_) = source else { return Ok(None) };
-    let saved = Folder::open(data).and_then(|it| it.saved());
-    Ok(Some(saved.context("reading the latency history")?.unwrap_or_default()))
+    match Folder::open(data).and_then(|it| it.saved()) {
+        // The first start sets its files aside.
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(Some(Manifest::default())),
+        saved => Ok(Some(saved.context("reading the latency history")?.unwrap_or_default())),
+    }
 }
 
 /// Runs the history for as long as the server runs, from when the cluster's version lets it.
@@ -222,6 +228,29 @@ async fn lead(replica: &Replica) {
 }
 
 impl Replica {
+    /// Whether the cluster might never get an earlier history if `leaving` left. Silence shows no copy, and no lack.
+    pub async fn needs_history_of(&self, leaving: &str) -> bool {
+        let Ok(name) = leaving.parse() else { return false };
+        if !self.applied().manifest().awaits_import() {
+            return timeout(ANSWER_AWAITED, self.history.is_owed_by(&name)).await == Ok(true);
+        }
+        let has_copy = async |seat: tailbound_consensus::Seat| {
+            let name = seat.member.name.parse().ok()?;
+            match timeout(ANSWER_AWAITED, self.history.weight_of(&name)).await {
+                Ok(Some(weight)) => Some(weight > 0),
+                // A server of release 0.5 or earlier gives no weight, and keeps a history.
+                _ => (self.consensus.version_of(&seat).await? < 3).then_some(true),
+            }
+        };
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.consensus.members().into_iter().partition(|seat| seat.member.name == leaving);
+        let (own, others) = tokio::join!(
+            join_all(own.into_iter().map(has_copy)),
+            join_all(others.into_iter().map(has_copy))
+        );
+        !own.contains(&Some(false)) && !others.contains(&Some(true))
+    }
+
     /// Whether other servers may have history that this one's disk lacks, since it started not long ago.
     pub fn is_copying_history(&self) -> bool {
         !self.history.is_whole()

@@ -81,7 +81,10 @@ fn is_shared(path: &Path) -> io::Result<bool> {
     for entry in fs::read_dir(path)? {
         let entry = entry?;
         locked_before |= entry.file_name() == LOCK_FILE && entry.file_type()?.is_file();
-        has_folders |= entry.file_name() != "lost+found" && entry.file_type()?.is_dir();
+        // A server's latency history may be carried to a new folder.
+        let is_expected = entry.file_name() == "lost+found"
+            || entry.file_name() == "history" && entry.path().join("manifest").exists();
+        has_folders |= !is_expected && entry.file_type()?.is_dir();
     }
     let is_a_nodes = locked_before || Identity::authority_path(path).exists();
     Ok(fs::metadata(path)?.permissions().mode() & STICKY != 0 || (has_folders && !is_a_nodes))

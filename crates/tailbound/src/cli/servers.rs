@@ -84,6 +84,8 @@ impl Command {
     }
 }
 
+pub const UNWRITTEN: &str = "cannot write the latency history; free its disk, or see its log";
+
 /// The health of a server that is up, or why the cluster could not count on it if another stopped.
 pub type Condition = Result<Health, String>;
 
@@ -126,7 +128,11 @@ fn print_members(cluster: Cluster, conditions: Vec<Condition>) {
             true => Text::from("voter"),
             false => Text::styled(WARN, "catching up"),
         };
-        let condition = condition.map_or_else(|why| Text::styled(BAD, why), |_| Text::from("up"));
+        let condition = match condition {
+            Ok(health) if health.history_unwritten => Text::styled(BAD, UNWRITTEN),
+            Ok(_) => Text::from("up"),
+            Err(why) => Text::styled(BAD, why),
+        };
         row![&member.name, role, &member.address, condition]
     });
     Table::new(&["SERVER", "ROLE", "ADDRESS", "STATE"], rows).print();

@@ -130,9 +130,12 @@ async fn doctor_fails_for_as_long_as_the_history_has_no_room() {
     };
     leave_free(&disk, 26 << 20);
     eventually("the finding", async || says_so().then_some(())).await;
-    let is_up =
-        || cluster.command().args(["cluster", "members"]).output().unwrap().status.success();
-    eventually("a server that is up all the same", async || (is_up() && says_so()).then_some(()))
+    let serves = || {
+        let members = cluster.command().args(["cluster", "members"]).output().unwrap();
+        members.status.success()
+            && String::from_utf8_lossy(&members.stdout).contains("cannot write the latency")
+    };
+    eventually("a server that serves all the same", async || (serves() && says_so()).then_some(()))
         .await;
     fs::remove_file(disk.root.join("filler")).unwrap();
     eventually("the finding's end", async || (!says_so()).then_some(())).await;

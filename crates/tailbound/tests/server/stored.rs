@@ -7,6 +7,8 @@ use tokio::{net::TcpSocket, process::Child};
 
 use crate::{common, http::Api};
 
+const RESTORE: &[&str] = &["--restore", "backup", "--keep-authority"];
+
 /// Asserts that `now` has all that `then` had. A later version may add fields and events.
 fn assert_kept(then: &Value, now: &Value, place: &str) {
     match then {
@@ -61,6 +63,23 @@ fn serve(stored: &Path, folder: &str, first: &[&str]) -> (Child, [TcpSocket; 3],
     (server, ports, Api::new(format!("http://{api}"), None, &token))
 }
 
+/// The archives of releases since 0.5 have the windows that their server showed.
+async fn assert_has_history(stored: &Path, api: &Api) {
+    let Ok(answers) = fs::read(stored.join("history.json")) else { return };
+    for (path, then) in serde_json::from_slice::<Value>(&answers).unwrap().as_object().unwrap() {
+        let (line, first) = (format!("GET {path}"), &then["windows"][0]);
+        assert!(first["count"].as_u64() > Some(0));
+        // A server does not show what is dated after its own clock.
+        if first["start"].as_u64().unwrap() + 60 < tailbound_transport::clock::wall().0 / 1000 {
+            let imported = async || {
+                let now = api.until(200, &line, "").await;
+                (now["windows"][0]["count"] == first["count"]).then_some(now)
+            };
+            assert_kept(then, &common::eventually("the history", imported).await, path);
+        }
+    }
+}
+
 async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
     let (_server, _ports, api) = serve(stored, folder, first);
     if !first.is_empty() {
@@ -95,6 +114,9 @@ async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
     for (path, then) in answers.as_object().unwrap() {
         assert_kept(then, &api.until(200, &format!("GET {path}"), "").await, path);
     }
+    if first != RESTORE {
+        assert_has_history(stored, &api).await;
+    }
     let keyed = api.header("Idempotency-Key", "stored");
     let replayed =
         keyed.until(200, "PUT /v1/jobs/cache", r#"{"command": ["cache"], "class": "reserved"}"#);
@@ -115,8 +137,39 @@ async fn every_stored_folder_and_backup_opens_whole() {
         assert!(copy.unwrap().success());
         assert_opens_whole(stored.path(), "data", &[]).await;
         assert_opens_whole(stored.path(), "recovered", &["--recover"]).await;
-        assert_opens_whole(stored.path(), "restored", &["--restore", "backup", "--keep-authority"])
-            .await;
+        assert_opens_whole(stored.path(), "restored", RESTORE).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_history_moves_to_a_restored_server_whenever_it_is_copied() {
+    for (release, history) in [("0.5.0", "history.redb"), ("0.6.0", "history")] {
+        for starts_before_the_copy in [0, 1] {
+            let archive = format!("tests/server/stored/release-{release}.tar.gz");
+            let stored = unpack(&Path::new(env!("CARGO_MANIFEST_DIR")).join(archive));
+            let (stored, new) = (stored.path(), stored.path().join("new"));
+            fs::create_dir(&new).unwrap();
+            let copy = || {
+                let from = stored.join("data").join(history);
+                assert!(
+                    Command::new("cp").arg("-a").arg(from).arg(&new).status().unwrap().success()
+                );
+            };
+            if starts_before_the_copy == 0 {
+                copy();
+            }
+            let (mut server, mut _ports, mut api) = serve(stored, "new", RESTORE);
+            let admin = fs::read_to_string(new.join("admin.token")).unwrap();
+            api.token(admin.trim()).until(200, "POST /v1/cluster/resume-tokens", "").await;
+            if starts_before_the_copy == 1 {
+                api.until(200, "GET /v1/report", "").await;
+                server.kill().await.unwrap();
+                copy();
+                (server, _ports, api) = serve(stored, "new", &[]);
+            }
+            assert_has_history(stored, &api).await;
+            server.kill().await.unwrap();
+        }
     }
 }
 

@@ -26,6 +26,13 @@ pub struct Named {
     seen: u64,
 }
 
+impl Named {
+    /// It has not run from this second on.
+    pub fn until(&self) -> u64 {
+        Tier::Hour.seconds(self.seen).end
+    }
+}
+
 /// Every service that the history has windows of.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Names(pub BTreeMap<JobId, Named>);

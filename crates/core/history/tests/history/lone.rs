@@ -2,15 +2,19 @@
 
 mod backlog;
 mod clocks;
+mod earlier;
 mod late;
 mod owing;
+mod room;
 
 use std::{ops::Range, time::Duration};
 
 use tailbound_feed::{
     ALL_BATCH, Allowance, Attempts, Bundle, Cell, Outbox, Window, WindowQuery, called,
 };
-use tailbound_history::{Change, Chore, Draft, Life, Manifest, Outcome, Sealer, Stale, Unreadable};
+use tailbound_history::{
+    Change, Chore, Draft, Life, Manifest, Means, Outcome, Sealer, Stale, Unreadable,
+};
 use tailbound_model::{
     HostName, Incarnation, JobId, JobKey, Mono, Promise, cluster_version::LATEST,
 };
@@ -44,7 +48,7 @@ struct Lone {
     second: u64,
     /// How far the server's clock is ahead of the hosts'.
     server_ahead: i64,
-    max_bytes: u64,
+    means: Means,
     /// The cluster's.
     version: u32,
     manifest: Manifest,
@@ -77,7 +81,7 @@ impl Lone {
             now,
             second: EPOCH,
             server_ahead: 0,
-            max_bytes,
+            means: max_bytes.into(),
             version: LATEST,
             manifest,
             disk,
@@ -127,7 +131,7 @@ impl Lone {
     }
 
     fn keep_up(&mut self) {
-        while let Some(chore) = self.manifest.next_chore(self.max_bytes) {
+        while let Some(chore) = self.manifest.next_chore(self.means.clone()) {
             self.commit(chore.draft(1, &self.manifest, &self.disk).unwrap());
         }
     }

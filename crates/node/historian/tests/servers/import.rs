@@ -59,66 +59,104 @@ async fn the_fullest_history_of_any_server_keeps_every_window_and_no_delta_of_it
     eventually("the old file to go", async || !old.exists()).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_history_that_cannot_be_opened_yet_is_not_taken_for_an_empty_one() {
-    let mut rig = Rig::new(1, END + 600);
-    let folder = rig.servers[0].folder.path().to_owned();
-    unpack_four_days(&folder);
-    let in_the_way = Archive::open(&folder).unwrap();
-    rig.start(0);
-    rig.elect(0).await;
-    rig.until_whole(0).await;
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    assert!(rig.world.manifest.borrow().awaits_import());
-    drop(in_the_way);
-    assert_eq!(imported(&rig, 0, EPOCH + 3 * DAY).await.attempts.finished, 3 * 120);
+/// Waits until the server shows all of the four days, and checks the last of them by the second.
+async fn assert_has_four_days(rig: &Rig, index: usize) {
+    let has_all = async || imported(rig, index, END).await.attempts.finished == 4 * 120;
+    eventually("all of the old history", has_all).await;
+    for (_, _, all) in imported(rig, index, EPOCH + 3 * DAY).await.services {
+        assert_eq!((all.sketch.count(), all.sketch.errors()), (3 * 120 * 200, 3 * 60));
+    }
+    for job in [1, 2].map(JobId) {
+        let windows = rig.windows(index, WindowQuery::requests(job, END - 120..END - 10, 1)).await;
+        let got =
+            Vec::from_iter(windows.iter().map(|it| (it.start, it.sketch.count(), it.coverage)));
+        assert_eq!(got, Vec::from_iter((END - 120..END - 10).map(|second| (second, 200, 1.0))));
+    }
+}
+
+fn says(rig: &Rig, index: usize, text: &str) -> bool {
+    rig.historian(index).findings().faults.iter().any(|it| it.contains(text))
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_old_history_stays_on_its_disk_if_the_new_one_began_without_it() {
-    let mut rig = Rig::new(3, END + 600);
-    (0..3).for_each(|index| rig.start(index));
+async fn a_history_that_cannot_be_read_holds_nothing_up_and_is_imported_once_it_can() {
+    let mut rig = Rig::new(1, END + 600);
+    let (folder, elsewhere) =
+        (rig.servers[0].folder.path().to_owned(), tempfile::tempdir().unwrap());
+    unpack_four_days(elsewhere.path());
+    let sound = fs::read(Archive::path(elsewhere.path())).unwrap();
+    // As while it is being copied.
+    fs::write(Archive::path(&folder), &sound[..5000]).unwrap();
+    rig.start(0);
     rig.elect(0).await;
-    rig.report(5);
+    let later = rig.report(20);
     rig.until_confirmed().await;
-    // As if the leader had given up waiting for this server.
-    rig.stop(2).await;
+    eventually("the finding", async || says(&rig, 0, "cannot read the latency history")).await;
+
+    fs::write(Archive::path(&folder), &sound).unwrap();
+    assert_has_four_days(&rig, 0).await;
+    rig.assert_exact(0, later).await;
+    eventually("no finding", async || rig.historian(0).findings().faults.is_empty()).await;
+    assert!(fs::read(Archive::path(&folder)).unwrap() == sound, "the file is only read");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_servers_history_is_imported_when_it_returns_and_stays_on_its_disk() {
+    let mut rig = Rig::new(3, END + 600);
     let folder = rig.servers[2].folder.path().to_owned();
     unpack_four_days(&folder);
+    (0..2).for_each(|index| rig.start(index));
+    rig.elect(0).await;
+    let first = rig.report(20);
+    rig.until_confirmed().await;
     rig.start(2);
-    rig.until_whole(2).await;
+    assert_has_four_days(&rig, 1).await;
 
+    // A host of the fixture resends a delta that it has no receipt for.
+    rig.broadcast(&delta(&"host-0".parse().unwrap(), END - 60));
     let later = rig.report(10);
-    eventually("a saved manifest", async || {
-        rig.historian(2).save().await;
-        let saved = rig.historian(2).folder().saved().unwrap();
-        saved.is_some_and(|it| it.settled_until() > later.start)
-    })
-    .await;
-    rig.historian(2).save().await;
+    rig.until_confirmed().await;
+    assert_has_four_days(&rig, 2).await;
+    rig.assert_exact(2, first.start..later.end).await;
+    eventually("the note", async || rig.historian(2).findings().leftovers.len() == 1).await;
     assert!(Archive::path(&folder).exists());
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_server_may_have_the_only_old_history_once_every_other_says_that_it_has_none() {
+async fn hosts_get_receipts_while_an_import_has_no_room_and_it_ends_once_it_has() {
+    let mut rig = Rig::new(1, END + 600);
+    unpack_four_days(rig.servers[0].folder.path());
+    rig.give_room(0, 200 << 10);
+    rig.start(0);
+    rig.elect(0).await;
+    let later = rig.report(20);
+    rig.until_confirmed().await;
+    rig.assert_exact(0, later).await;
+
+    rig.give_room(0, 1 << 40);
+    let count = async || imported(&rig, 0, END).await.attempts.finished == 4 * 120;
+    eventually("all of the old history", count).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_says_what_history_it_has_and_a_silent_one_says_nothing() {
     let mut rig = Rig::new(3, END + 600);
-    (0..3).for_each(|index| rig.start(index));
-    let only = async |rig: &Rig| {
-        let mut found = Vec::new();
-        for server in ["server-0", "server-1", "server-2"] {
-            let (name, time) = (server.parse().unwrap(), Duration::from_secs(60));
-            found.extend(rig.historian(0).may_have_only_copy(&name, time).await.then_some(server));
-        }
-        found
-    };
-    assert_eq!(only(&rig).await, [""; 0]);
+    (0..2).for_each(|index| rig.start(index));
+    rig.elect(0).await;
+    rig.report(5);
+    rig.until_confirmed().await;
+    rig.depose().await;
     unpack_four_days(rig.servers[1].folder.path());
-    assert_eq!(only(&rig).await, ["server-1"]);
-    // One of release 0.5 does not answer either.
-    rig.stop(2).await;
-    assert_eq!(only(&rig).await, [""; 0]);
-    fs::remove_file(Archive::path(rig.servers[1].folder.path())).unwrap();
-    assert_eq!(only(&rig).await, ["server-2"]);
+    let (asker, names) =
+        (rig.historian(0), [0, 1, 2].map(|it| format!("server-{it}").parse().unwrap()));
+    eventually("its word", async || asker.is_owed_by(&names[1]).await).await;
+    eventually("the finding", async || says(&rig, 1, "not imported yet")).await;
+    assert!(!asker.is_owed_by(&names[0]).await);
+    let mut has_file = Vec::new();
+    for name in &names {
+        has_file.push(asker.weight_of(name).await.map(|weight| weight > 0));
+    }
+    assert_eq!(has_file, [Some(false), Some(true), None]);
 }
 
 #[test]
@@ -136,7 +174,7 @@ fn a_damaged_file_inflates_no_count_and_claims_no_second_that_it_has_lost() {
                     slices.extend(cells.iter().map(|it| (tier.seconds(start), it.1.weight())))
                 }
                 Exported::End { known, .. } => claimed = Some(known),
-                Exported::Holes(_) | Exported::Counted(_) => {}
+                Exported::Holes(_) | Exported::Counted(_) | Exported::Doubts(_) => {}
             }
             Ok(())
         };

@@ -1,6 +1,7 @@
 //! The history on real disks and sockets.
 
 mod import;
+mod moved;
 mod rig;
 mod unreadable;
 

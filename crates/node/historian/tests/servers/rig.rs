@@ -2,9 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    io,
+    fs, io,
     net::SocketAddr,
     ops::Range,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -18,7 +19,7 @@ use tailbound_feed::{
     Allowance, Bundle, Cell, Contributor, Outbox, Receipt, Up, Window, WindowQuery,
 };
 use tailbound_historian::{Cluster, Folder, Historian, Intake};
-use tailbound_history::{Change, Draft, Lane, Life, Manifest, Sealer};
+use tailbound_history::{Change, Draft, File, Lane, Life, Manifest, Sealer};
 use tailbound_model::{HostName, Incarnation, JobId};
 use tailbound_sketch::{Recorder, Series};
 use tailbound_transport::{
@@ -46,6 +47,14 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
 
 fn name(index: usize) -> HostName {
     format!("server-{index}").parse().unwrap()
+}
+
+/// A disk that has only the history's files, and the size that [`Rig::give_room`] has noted beside them.
+fn gauge(folder: &Path) -> io::Result<(u64, u64)> {
+    let size = fs::read_to_string(folder.with_file_name("room"));
+    let names = fs::read_dir(folder)?.flatten().map(|it| it.file_name());
+    let used = names.filter_map(|name| Some(name.to_str()?.parse::<File>().ok()?.room())).sum();
+    Ok((size.map_or(1 << 40, |it| it.parse::<u64>().unwrap()).saturating_sub(used), 0))
 }
 
 pub struct World {
@@ -119,6 +128,10 @@ impl Cluster for Seat {
 
     async fn catch_up(&self) -> io::Result<()> {
         Ok(())
+    }
+
+    fn is_upgraded(&self) -> bool {
+        true
     }
 
     async fn hand_over(&self) {}
@@ -214,9 +227,9 @@ impl Rig {
         let historian = Historian::new(
             seat,
             name(index),
-            (folder, Folder::open(folder).unwrap()),
+            (folder, Folder::open(folder).unwrap().measured_by(gauge)),
             intake.clone(),
-            u64::MAX,
+            1 << 30,
         );
         self.servers[index].intake = intake;
         let (mut tasks, follower, server) = (JoinSet::new(), historian.clone(), historian.clone());
@@ -234,6 +247,12 @@ impl Rig {
     pub async fn stop(&mut self, index: usize) {
         self.world.addresses.lock().remove(&name(index));
         self.servers[index].running.take().unwrap().1.shutdown().await;
+    }
+
+    pub fn give_room(&self, index: usize, bytes: u64) {
+        let path = self.servers[index].folder.path().join("room");
+        fs::write(path.with_extension("new"), bytes.to_string()).unwrap();
+        fs::rename(path.with_extension("new"), path).unwrap();
     }
 
     pub async fn depose(&mut self) {

@@ -2,11 +2,12 @@
 
 use std::{fs, os::unix::fs::symlink, path::PathBuf};
 
+use tailbound_feed::WindowQuery;
 use tailbound_history::Files;
 
 use crate::{
     EPOCH,
-    rig::{Rig, eventually},
+    rig::{JOB, REQUESTS, Rig, eventually},
     three_servers,
 };
 
@@ -89,4 +90,42 @@ async fn one_that_is_dropped_before_its_copy_arrives_is_deleted() {
     historian.folder().leave_to_log(0);
     let path = rig.servers[1].folder.path().join("history").join(books.to_string());
     eventually("the file to go", async || fs::symlink_metadata(&path).is_err()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_copy_is_set_aside_in_the_end_and_its_seconds_come_back_if_it_is_mended() {
+    let mut rig = Rig::new(1, EPOCH);
+    rig.start(0);
+    rig.elect(0).await;
+    let mut seconds = EPOCH..EPOCH;
+    for _ in 0..3 {
+        seconds.end = rig.report(10).end;
+        rig.until_confirmed().await;
+    }
+    // It has the last of those seconds.
+    let bad = rig.historian(0).pin().files().last().unwrap();
+    seconds.end = rig.report(10).end;
+    rig.assert_exact(0, seconds.clone()).await;
+    let (folder, name) = (rig.servers[0].folder.path().join("history"), bad.to_string());
+    let content = fs::read(folder.join(&name)).unwrap();
+    symlink(folder.join(&name), folder.join("link")).unwrap();
+    fs::rename(folder.join("link"), folder.join(&name)).unwrap();
+
+    let windows = rig.windows(0, WindowQuery::requests(JOB, EPOCH + 1..EPOCH + 30, 1)).await;
+    let shown = Vec::from_iter(windows.iter().map(|it| (it.sketch.count(), it.coverage)));
+    let sound = shown.iter().take_while(|it| **it == (REQUESTS, 1.0)).count();
+    assert!(shown.len() == 29 && (19..29).contains(&sound), "{shown:?}");
+    assert!(shown[sound..].iter().all(|it| *it == (0, 0.0)), "{shown:?}");
+    let says_so =
+        async || rig.historian(0).findings().faults.iter().any(|it| it.contains("gave up"));
+    eventually("the finding", says_so).await;
+
+    let lot = fs::read_dir(folder.join("aside")).unwrap().next().unwrap().unwrap().path();
+    fs::write(folder.join("mended"), content).unwrap();
+    fs::rename(folder.join("mended"), lot.join(name)).unwrap();
+    eventually("its counts", async || {
+        let all = rig.windows(0, WindowQuery::requests(JOB, seconds.clone(), 40)).await;
+        all[0].sketch.count() == 40 * REQUESTS
+    })
+    .await;
 }

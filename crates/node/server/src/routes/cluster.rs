@@ -63,6 +63,7 @@ pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
     let ledger = replica.applied();
     let (epoch, erased) = (ledger.version().epoch, erasure::is_done(replica.folder.dir.path()));
     let forks = replica.folder.forks.iter().filter(|path| path.exists());
+    let history = replica.history.findings();
     Json(Health {
         server: replica.me.name.clone(),
         version: env!("CARGO_PKG_VERSION").into(),
@@ -81,6 +82,8 @@ pub async fn health(State(replica): State<Arc<Replica>>) -> Json<Health> {
         hold: status.hold.map(|hold| hold.to_string()).or_else(|| replica.hold(&ledger)),
         erased,
         history_unwritten: replica.history.folder().trouble().is_some(),
+        history_faults: history.faults.clone(),
+        history_leftovers: history.leftovers.clone(),
     })
 }
 
@@ -138,15 +141,10 @@ pub async fn remove_member(
     if tokio::time::timeout(COPY_AWAITED, copied).await.is_err() && is_up().await {
         return Err(ApiError::no_quorum(format!("{} {COPYING}", replica.me.name)));
     }
-    // A server that joins during an upgrade from release 0.5 gets no copy of that release's history.
-    if replica.applied().manifest().awaits_import()
-        && let Ok(server) = name.as_str().parse()
-        && replica.history.may_have_only_copy(&server, LOOK_AGAIN).await
-        && is_up().await
-    {
+    if is_up().await && replica.needs_history_of(name.as_str()).await {
         let message = format!(
-            "{name} has the only copy of the latency history, which is imported once every server \
-             is upgraded; remove it after that. To give the history up, stop it first"
+            "{name} may have the only copy of an earlier latency history, which is not imported \
+             yet; remove it after that. Or stop it first, and carry that history to another server"
         );
         return Err(Refusal::InUse(message).into());
     }
