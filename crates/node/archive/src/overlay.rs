@@ -31,6 +31,10 @@ impl Overlay {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
         let length = file.metadata()?.len();
+        // redb would take it for a new database.
+        if length == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
         Ok(Self(Mutex::new(State { file, length, kept: length, written: BTreeMap::new() })))
     }
 }

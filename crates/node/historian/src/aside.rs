@@ -47,8 +47,8 @@ impl Files for Lot<'_> {
 impl Folder {
     /// Moves `files` to a lot, which is named after the `manifest` so that a second try finds it.
     pub(crate) fn set_aside(&self, files: &[File], manifest: &Manifest) -> io::Result<()> {
-        let (aside, name) = (self.path().join(ASIDE), manifest.settled_until().to_string());
-        let lot = aside.join(&name);
+        let name = manifest.settled_until().to_string();
+        let lot = self.path().join(ASIDE).join(&name);
         fs::create_dir_all(&lot)?;
         self.put(&format!("{ASIDE}/{name}/{MANIFEST}"), &manifest.to_bytes())?;
         for shared in manifest.undated().filter(|it| !files.contains(it)) {
@@ -56,13 +56,26 @@ impl Folder {
             let name = shared.to_string();
             drop(fs::copy(self.path().join(&name), lot.join(name)));
         }
-        for file in files {
-            match fs::rename(self.path().join(file.to_string()), lot.join(file.to_string())) {
+        self.move_to_lot(&name, files.iter().map(File::to_string))?;
+        files.iter().for_each(|file| self.forget(*file));
+        Ok(())
+    }
+
+    pub(crate) fn move_to_lot(
+        &self,
+        lot: &str,
+        names: impl Iterator<Item = String>,
+    ) -> io::Result<()> {
+        let aside = self.path().join(ASIDE);
+        let lot = aside.join(lot);
+        fs::create_dir_all(&lot)?;
+        for name in names {
+            match fs::rename(self.path().join(&name), lot.join(name)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => self.forget(*file),
+                _ => {}
             }
         }
-        tracing::warn!("set {} of the history's files aside in {}", files.len(), lot.display());
+        tracing::warn!("set files that the latency history cannot use aside, in {}", lot.display());
         [&lot, &aside, self.path()].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())
     }
 

@@ -22,17 +22,18 @@ use crate::{Cluster, Historian, aside::Lot};
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
+type Stamp = (i64, i64);
 type Visit<'a> = &'a mut dyn FnMut(Exported) -> io::Result<()>;
 
 /// What was found at one path.
 #[derive(Clone, Debug)]
 pub(crate) struct Found {
     /// When its files last changed, in content or owner. It is read again only after that.
-    changed: Option<(i64, i64)>,
+    changed: Stamp,
     pub periods: Result<Arc<[Period]>, String>,
 }
 
-fn changed(path: &Path) -> Option<(i64, i64)> {
+fn changed(path: &Path) -> Option<Stamp> {
     let inner = fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path());
     let all = inner.chain([path.into()]).filter_map(|it| fs::symlink_metadata(it).ok());
     all.map(|it| (it.ctime(), it.ctime_nsec())).max()
@@ -69,16 +70,23 @@ impl<C: Cluster> Historian<C> {
     pub(crate) async fn keep_looking(self: &Arc<Self>) -> Infallible {
         // Until then the first import reads the file.
         drop(self.cluster.manifest().wait_for(|it| !it.awaits_import()).await);
+        let mut seen = BTreeMap::new();
         loop {
-            self.aside(Self::look).await;
+            seen = self.aside(move |this| this.look(&seen)).await;
             sleep(LOOK_INTERVAL).await;
         }
     }
 
-    fn look(&self) {
-        let (before, mut all) = (self.earlier.lock().clone(), BTreeMap::new());
+    /// Takes and returns when each path had last changed. One that has changed again may be half copied, and waits.
+    fn look(&self, seen: &BTreeMap<PathBuf, Stamp>) -> BTreeMap<PathBuf, Stamp> {
+        let (before, mut all, mut stamps) =
+            (self.earlier.lock().clone(), BTreeMap::new(), BTreeMap::new());
         for path in self.folder.lots().into_iter().chain([Archive::path(&self.data)]) {
-            let changed @ Some(_) = changed(&path) else { continue };
+            let Some(changed) = changed(&path) else { continue };
+            stamps.insert(path.clone(), changed);
+            if seen.get(&path) != Some(&changed) {
+                continue;
+            }
             let known = before.get(&path).filter(|it| it.changed == changed && it.periods.is_ok());
             let read =
                 || Found { changed, periods: self.periods(&path).map_err(|it| it.to_string()) };
@@ -87,12 +95,13 @@ impl<C: Cluster> Historian<C> {
         let (archive, saved) = (Archive::path(&self.data), self.saved.lock().clone());
         if let Some((found, saved)) = all.get(&archive).zip(saved)
             && self.is_spare(found, &saved)
-            && changed(&archive) == found.changed
+            && changed(&archive) == Some(found.changed)
             && fs::remove_file(&archive).is_ok()
         {
             all.remove(&archive);
         }
         *self.earlier.lock() = all;
+        stamps
     }
 
     /// Whether this disk has a `history.redb` twice: the history goes on from the fullest, and lacks none of this one.

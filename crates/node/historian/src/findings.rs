@@ -45,7 +45,7 @@ impl<C: Cluster> Historian<C> {
             let path = path.display();
             match found.periods {
                 Err(error) => faults.push(format!(
-                    "cannot read the latency history in {path}: {error}. It is imported once it can"
+                    "cannot read the latency history in {path}: {error}. Mend it, and it is imported, or delete it"
                 )),
                 Ok(periods) if !manifest.owed(&periods).is_empty() => faults.push(format!(
                     "has latency history in {path} that is not imported yet. That takes room on \

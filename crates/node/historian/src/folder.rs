@@ -13,6 +13,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tailbound_history::{File, Files, Manifest, Unreadable};
+use tailbound_transport::clock;
 use tokio::time::Instant;
 
 use crate::room::{self, Gauge, Room};
@@ -26,6 +27,11 @@ pub struct Folder {
     held: Mutex<BTreeSet<File>>,
     /// Files that were held until a read failed, and when that was. They stay, since the next read may succeed.
     unreadable: Mutex<BTreeMap<File, Instant>>,
+    /// The files that were here at the start, or that this process has begun to write, and its last manifest.
+    own: Mutex<BTreeSet<File>>,
+    own_manifest: Mutex<Option<Vec<u8>>>,
+    /// The name of the lot for whatever else turns up.
+    lot: String,
     gauge: Gauge,
     log_needs: AtomicU64,
     drafts: AtomicU64,
@@ -55,6 +61,9 @@ impl Folder {
         }
         let (unreadable, log_needs, drafts, trouble) = Default::default();
         Ok(Self {
+            own: Mutex::new(held.clone()),
+            own_manifest: Mutex::new(fs::read(path.join(MANIFEST)).ok()),
+            lot: format!("copied-{}", clock::wall().0 / 1000),
             path,
             gauge: room::ask_kernel,
             held: Mutex::new(held),
@@ -105,22 +114,40 @@ impl Folder {
         self.unreadable.lock().clone()
     }
 
-    /// Forgets the files that somebody has deleted, and makes the folder again if that has gone too.
-    pub(crate) fn notice_deletions(&self) -> io::Result<()> {
-        let mut gone = self.held();
+    /// Notices what somebody else has done to it. It forgets files that have gone, makes the folder again if that
+    /// has, and sets aside what has been copied in, unless the `manifest` names it.
+    pub(crate) fn take_stock(&self, manifest: &Manifest) -> io::Result<()> {
+        let (mut gone, own) = (self.held(), self.own.lock().clone());
         let entries = match fs::read_dir(&self.path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 create(&self.path).map(|()| None)
             }
             entries => entries.map(Some),
         };
+        let mut new = BTreeSet::new();
         for entry in entries?.into_iter().flatten() {
-            entry?.file_name().to_str().and_then(|it| it.parse().ok()).map(|it| gone.remove(&it));
+            let Some(Ok(file)) = entry?.file_name().to_str().map(str::parse) else { continue };
+            gone.remove(&file);
+            new.extend((!own.contains(&file)).then_some(file));
         }
-        // A listing may miss a file that is being replaced.
-        gone.retain(|file| matches!(self.path.join(file.to_string()).try_exists(), Ok(false)));
-        gone.into_iter().for_each(|file| self.forget(file));
-        Ok(())
+        // A listing may miss a file that is being replaced, and have one that has been written and deleted meanwhile.
+        let exists = |file: &File| self.path.join(file.to_string()).try_exists();
+        gone.iter().filter(|it| matches!(exists(it), Ok(false))).for_each(|it| self.forget(*it));
+        new.retain(|it| !self.own.lock().contains(it) && matches!(exists(it), Ok(true)));
+        manifest.files().for_each(|file| _ = new.remove(&file));
+        if !new.is_empty() {
+            self.move_to_lot(&self.lot, new.iter().map(File::to_string))?;
+        }
+        self.set_other_manifest_aside(&self.own_manifest.lock())
+    }
+
+    fn set_other_manifest_aside(&self, own: &Option<Vec<u8>>) -> io::Result<()> {
+        match fs::read(self.path.join(MANIFEST)) {
+            Ok(found) if own.as_ref() != Some(&found) => {
+                self.move_to_lot(&self.lot, [MANIFEST.into()].into_iter())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns once the files would outlast a power cut.
@@ -142,6 +169,7 @@ impl Folder {
         }
         let bytes = new.iter().map(|(file, _)| file.room()).sum();
         self.room()?.take(bytes)?;
+        self.own.lock().extend(new.iter().map(|(file, _)| file));
         for (file, content) in &new {
             self.put(&file.to_string(), content)?;
         }
@@ -173,7 +201,10 @@ impl Folder {
 
     /// Keeps a copy of a manifest beside its files, since a backup's names files that are long gone.
     pub(crate) fn save(&self, manifest: &Manifest) -> io::Result<()> {
-        self.put(MANIFEST, &manifest.to_bytes())?;
+        let (mut own, content) = (self.own_manifest.lock(), manifest.to_bytes());
+        self.set_other_manifest_aside(&own)?;
+        self.put(MANIFEST, &content)?;
+        *own = Some(content);
         fs::File::open(&self.path)?.sync_all()
     }
 
@@ -187,15 +218,18 @@ impl Folder {
         }
     }
 
-    /// One that cannot be deleted is found again at the next start.
+    /// One that cannot be deleted is found again later.
     pub(crate) fn remove(&self, files: &[File]) {
         for file in files {
-            self.forget(*file);
+            self.held.lock().remove(file);
             drop(fs::remove_file(self.path.join(file.to_string())));
+            self.own.lock().remove(file);
+            self.unreadable.lock().remove(file);
         }
     }
 
     pub(crate) fn forget(&self, file: File) {
+        self.own.lock().remove(&file);
         self.held.lock().remove(&file);
         self.unreadable.lock().remove(&file);
     }

@@ -123,7 +123,7 @@ impl<C: Cluster> Historian<C> {
     async fn keep_examining(self: &Arc<Self>) -> Infallible {
         loop {
             self.aside(|this| {
-                drop(this.folder.notice_deletions());
+                drop(this.folder.take_stock(&this.pin()));
                 this.set_unreadable_aside();
                 *this.findings.lock() = this.examine().into();
             })

@@ -12,6 +12,8 @@ use tokio::{sync::mpsc, time::sleep};
 use crate::{Cluster, Historian, RETRY, lead::Couriers, peers::Peer};
 
 const ASKING_INTERVAL: Duration = Duration::from_secs(2);
+/// Upkeep leaves an eighth of the room free, and a draft of a late import takes half of that.
+const DRAFTS_IN_ROOM: u64 = 16;
 
 impl<C: Cluster> Historian<C> {
     /// That of this server's `history.redb`: 0 if it has none, and `None` if it cannot be read now.
@@ -169,7 +171,11 @@ impl<C: Cluster> Historian<C> {
         let (mut couriers, mut peers, mut failure) = (Couriers::new(), Vec::new(), None);
         loop {
             sleep(ASKING_INTERVAL).await;
-            if !self.cluster.is_upgraded() || self.pin().awaits_import() {
+            let (manifest, means) = (self.pin(), self.means());
+            let has_room = manifest.room() + means.max_bytes() / DRAFTS_IN_ROOM <= means.disks;
+            let is_due = self.cluster.is_upgraded() && !manifest.awaits_import() && has_room;
+            drop(manifest);
+            if !is_due {
                 continue;
             }
             self.update(&mut peers);
@@ -206,8 +212,7 @@ impl<C: Cluster> Historian<C> {
             }
         };
         let committing = async move {
-            // Upkeep leaves an eighth of the room free.
-            let max_bytes = self.means().max_bytes() / 16;
+            let max_bytes = self.means().max_bytes() / DRAFTS_IN_ROOM;
             while let Some(piece) = exported.recv().await {
                 if import.push(piece, max_bytes) {
                     import = self.commit_late(term, import, couriers).await?;

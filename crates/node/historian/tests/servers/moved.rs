@@ -1,6 +1,6 @@
 //! Folders that are carried to another cluster's server, deleted, or on a short disk.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use tailbound_feed::WindowQuery;
 
@@ -33,7 +33,7 @@ async fn a_folder_that_is_copied_to_any_server_is_imported_and_never_deleted() {
     let files = Vec::from_iter(old.historian(0).pin().files());
     old.stop(0).await;
 
-    for has_begun in [false, true] {
+    for (has_begun, is_running) in [(false, false), (true, false), (true, true)] {
         let mut rig = Rig::new(3, EPOCH + 600);
         (0..3).for_each(|index| rig.start(index));
         if has_begun {
@@ -41,11 +41,18 @@ async fn a_folder_that_is_copied_to_any_server_is_imported_and_never_deleted() {
             rig.report(10);
             rig.until_confirmed().await;
         }
-        rig.stop(2).await;
+        match is_running {
+            true => rig.until_whole(2).await,
+            false => rig.stop(2).await,
+        }
         let (from, to) = (old.servers[0].folder.path(), rig.servers[2].folder.path().to_owned());
-        let copied = Command::new("cp").arg("-a").arg(from.join("history")).arg(&to).status();
-        assert!(copied.unwrap().success());
-        rig.start(2);
+        for entry in fs::read_dir(from.join("history")).unwrap().map(Result::unwrap) {
+            let content = fs::read(entry.path()).unwrap();
+            fs::write(to.join("history").join(entry.file_name()), content).unwrap();
+        }
+        if !is_running {
+            rig.start(2);
+        }
         rig.elect(0).await;
         let later = rig.report(10);
 

@@ -141,7 +141,7 @@ pub async fn remove_member(
     if tokio::time::timeout(COPY_AWAITED, copied).await.is_err() && is_up().await {
         return Err(ApiError::no_quorum(format!("{} {COPYING}", replica.me.name)));
     }
-    if is_up().await && replica.needs_history_of(name.as_str()).await {
+    if replica.needs_history_of(name.as_str()).await && is_up().await {
         let message = format!(
             "{name} may have the only copy of an earlier latency history, which is not imported \
              yet; remove it after that. Or stop it first, and carry that history to another server"
