@@ -4,19 +4,21 @@ use tailbound_history::{Means, Shortage};
 
 use crate::{Cluster, Historian};
 
-/// Sentences that follow the server's name.
+/// The sentences follow the server's name.
 #[derive(Debug, Default, PartialEq)]
 pub struct Findings {
     /// Something is being dropped, has been given up, or is still left out.
     pub faults: Vec<String>,
     /// Files that the history does without.
     pub leftovers: Vec<String>,
+    /// Whether it has lacked the same file for a second or more.
+    pub is_behind: bool,
 }
 
 impl<C: Cluster> Historian<C> {
     /// It blocks on the disk.
     pub(crate) fn examine(&self) -> Findings {
-        let (manifest, Findings { mut faults, mut leftovers }) = (self.pin(), Findings::default());
+        let (manifest, mut faults, mut leftovers) = (self.pin(), Vec::new(), Vec::new());
         let means = Means { disks: self.folder.limit(), ..self.max_bytes.into() };
         match manifest.shortage(&means) {
             Some(Shortage::Disks) => faults.push(format!(
@@ -57,6 +59,6 @@ impl<C: Cluster> Historian<C> {
                 )),
             }
         }
-        Findings { faults, leftovers }
+        Findings { faults, leftovers, is_behind: false }
     }
 }

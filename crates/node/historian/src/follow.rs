@@ -8,10 +8,12 @@ use std::{
     time::Duration,
 };
 
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tailbound_history::{Change, File, Manifest, Totals};
+use tailbound_model::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Cluster, Historian, RETRY, peers::Peer};
+use crate::{Cluster, Findings, Historian, RETRY, peers::Peer};
 
 /// A copy is held in memory until it is synced, in batches of about this size.
 const BATCH_BYTES: u64 = 32 << 20;
@@ -22,6 +24,8 @@ const SCRUBBED_BYTES_PER_SECOND: u64 = 100 << 10;
 const IDLE: Duration = Duration::from_secs(1);
 /// A restore after a crash of every server lacks at most this much of the history.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A server that is to leave waits so long for the others to have every file.
+const COPY_AWAITED: Duration = Duration::from_secs(2);
 /// A file that has given errors for so long is set aside, and counts as one that this server lacks.
 const UNREADABLE_BORNE: Duration = Duration::from_secs(15);
 
@@ -121,13 +125,18 @@ impl<C: Cluster> Historian<C> {
     }
 
     async fn keep_examining(self: &Arc<Self>) -> Infallible {
+        let mut lacked = BTreeSet::new();
         loop {
-            self.aside(|this| {
-                drop(this.folder.take_stock(&this.pin()));
-                this.set_unreadable_aside();
-                *this.findings.lock() = this.examine().into();
-            })
-            .await;
+            lacked = self
+                .aside(move |this| {
+                    drop(this.folder.take_stock(&this.pin()));
+                    this.set_unreadable_aside();
+                    let lacks = BTreeSet::from_iter(this.pin().wanted(&this.folder.held()));
+                    let is_behind = !lacks.is_disjoint(&lacked);
+                    *this.findings.lock() = Findings { is_behind, ..this.examine() }.into();
+                    lacks
+                })
+                .await;
             sleep(IDLE).await;
         }
     }
@@ -149,13 +158,46 @@ impl<C: Cluster> Historian<C> {
             drop(self.aside(move |this| this.folder.load(file)).await);
         }
         // Later files reach a majority without counting on an earlier start of this server.
+        self.until_copied().await;
+        self.is_whole.send_replace(true);
+    }
+
+    /// Returns once it has those of the present files that the history still names.
+    async fn until_copied(&self) {
         let mut needed = BTreeSet::from_iter(self.pin().files());
         while !needed.is_empty() {
             sleep(RETRY / 10).await;
             needed =
                 self.pin().wanted(&self.folder.held()).filter(|it| needed.contains(it)).collect();
         }
-        self.is_whole.send_replace(true);
+    }
+
+    /// Whether it has all that was committed before the call, or gets that within a moment.
+    pub(crate) async fn has_all(&self) -> bool {
+        let copied = async {
+            drop(self.is_whole.subscribe().wait_for(|it| *it).await);
+            self.cluster.catch_up().await?;
+            self.until_copied().await;
+            io::Result::Ok(())
+        };
+        matches!(timeout(COPY_AWAITED, copied).await, Ok(Ok(())))
+    }
+
+    /// Whether a majority of the other voters say that they have the whole history. Release 0.6 cannot say, so
+    /// beside that it is whether this server has.
+    pub async fn is_kept_without(&self, leaving: &HostName) -> bool {
+        if !self.cluster.is_upgraded() {
+            return self.has_all().await;
+        }
+        let mut rest = BTreeSet::from_iter(self.cluster.voters().into_iter().flatten());
+        rest.remove(leaving);
+        let ask = async |name: &HostName| match *name == self.name {
+            true => self.has_all().await,
+            false => Peer::new(name.clone()).has_all(&self.cluster).await.unwrap_or(false),
+        };
+        let holders = FuturesUnordered::from_iter(rest.iter().map(ask)).filter(|it| ready(*it));
+        let needed = rest.len() / 2 + 1;
+        timeout(COPY_AWAITED, holders.take(needed).count()).await == Ok(needed)
     }
 
     async fn keep_scrubbing(self: &Arc<Self>) -> Infallible {

@@ -34,6 +34,8 @@ enum Request {
     Owed,
     /// The answers are the pieces that are owed of that history.
     ExportOwed,
+    /// The answer is whether it has every file that is committed.
+    HasAll,
 }
 
 async fn send(to: &mut Connection, message: &impl Serialize) -> io::Result<()> {
@@ -128,6 +130,10 @@ impl Peer {
         recv(&mut self.ask(cluster, Request::Weigh).await?).await
     }
 
+    pub async fn has_all(&mut self, cluster: &impl Cluster) -> io::Result<bool> {
+        recv(&mut self.ask(cluster, Request::HasAll).await?).await
+    }
+
     pub async fn owed(&mut self, cluster: &impl Cluster) -> io::Result<Option<Range<u64>>> {
         let mut connection = self.ask(cluster, Request::Owed).await?;
         let deltas = recv(&mut connection).await?;
@@ -203,6 +209,7 @@ impl<C: Cluster> Historian<C> {
                     send(&mut peer, &self.cluster.propose(term, &Change::fence()).await.is_ok())
                         .await?;
                 }
+                Request::HasAll => send(&mut peer, &self.has_all().await).await?,
                 Request::Weigh => send(&mut peer, &self.weigh().await).await?,
                 Request::Export => send_pieces(&mut peer, |it| self.export_archive(it)).await?,
                 Request::Owed => {

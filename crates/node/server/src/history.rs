@@ -172,8 +172,8 @@ pub fn open(
 pub fn after_restore(data: &Path, source: &Source) -> Result<Option<Manifest>> {
     let Source::Backup(_) = source else { return Ok(None) };
     match Folder::open(data).and_then(|it| it.saved()) {
-        // The first start sets its files aside.
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(Some(Manifest::default())),
+        // The backup's names the older rollups, and the first start sets the other files aside.
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
         saved => Ok(Some(saved.context("reading the latency history")?.unwrap_or_default())),
     }
 }
@@ -228,6 +228,14 @@ async fn lead(replica: &Replica) {
 }
 
 impl Replica {
+    /// Whether the history would be on too few disks if `leaving` left.
+    pub async fn lacks_history_without(&self, leaving: &str) -> bool {
+        let Ok(name) = leaving.parse() else { return false };
+        let has_others =
+            self.consensus.members().iter().any(|it| it.voter && it.member.name != leaving);
+        has_others && self.applied().keeps_manifest() && !self.history.is_kept_without(&name).await
+    }
+
     /// Whether the cluster might never get an earlier history if `leaving` left. Silence shows no copy, and no lack.
     pub async fn needs_history_of(&self, leaving: &str) -> bool {
         let Ok(name) = leaving.parse() else { return false };
@@ -251,9 +259,11 @@ impl Replica {
         !own.contains(&Some(false)) && !others.contains(&Some(true))
     }
 
-    /// Whether other servers may have history that this one's disk lacks, since it started not long ago.
+    /// Whether other servers may have history that this one's disk lacks, since it was down or cut off.
     pub fn is_copying_history(&self) -> bool {
-        !self.history.is_whole()
+        let is_behind =
+            self.history.findings().is_behind && self.history.folder().trouble().is_none();
+        (is_behind || !self.history.is_whole())
             && self.consensus.members().len() > 1
             && self.applied().keeps_manifest()
     }

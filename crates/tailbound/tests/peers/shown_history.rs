@@ -157,6 +157,10 @@ async fn a_leader_whose_disk_is_full_hands_over_and_copies_what_it_missed_once_i
     let seconds = from..clock::wall().0 / 1000;
     let counts = until_whole(&cluster.client_of(&leader), seconds.clone()).await;
 
+    let third = servers.iter().find(|it| **it != full && **it != leader).unwrap();
+    let refusal = cluster.client_of(&leader).remove_member(third).await.unwrap_err().to_string();
+    assert!(refusal.contains("too few servers have all of the latency history"), "{refusal}");
+
     fs::remove_file(disk.root.join("filler")).unwrap();
     assert_eq!(until_whole(&cluster.client_of(&full), seconds).await, counts);
 }

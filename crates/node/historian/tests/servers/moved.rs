@@ -115,6 +115,23 @@ async fn a_server_that_fell_behind_catches_up_on_a_disk_with_room_for_the_histor
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_server_may_leave_only_while_most_of_the_others_have_every_file() {
+    let rig = three_servers().await;
+    let may_leave = async |index: usize| {
+        rig.historian(0).is_kept_without(&format!("server-{index}").parse().unwrap()).await
+    };
+    eventually("every server's word", async || may_leave(1).await).await;
+    rig.give_room(2, 0);
+    rig.report(20);
+    rig.until_confirmed().await;
+    assert!(!may_leave(1).await);
+    eventually("the finding", async || rig.historian(2).findings().is_behind).await;
+    eventually("the others' word", async || may_leave(2).await).await;
+    rig.give_room(2, 1 << 40);
+    eventually("the copy", async || may_leave(1).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_short_disk_costs_detail_and_no_count_and_the_server_says_so_until_it_has_room() {
     let mut rig = Rig::new(1, EPOCH);
     rig.give_room(0, 600 << 10);

@@ -129,19 +129,22 @@ pub async fn remove_member(
         return Err(ApiError::no_quorum(format!("{name} is handing over the lead")));
     }
     // The one that leaves may have the only copy. If it is down too, waiting would keep it for ever.
-    let is_up = async || {
+    let is_up = async {
         let dial = tailbound_transport::names::connect(&leaving.member.peer_address);
         matches!(tokio::time::timeout(COPY_AWAITED, dial).await, Ok(Ok(_)))
     };
-    let copied = async {
-        while replica.is_copying_history() {
-            tokio::time::sleep(LOOK_AGAIN / 20).await;
-        }
-    };
-    if tokio::time::timeout(COPY_AWAITED, copied).await.is_err() && is_up().await {
-        return Err(ApiError::no_quorum(format!("{} {COPYING}", replica.me.name)));
+    let (is_lacking, is_needed) = tokio::join!(
+        replica.lacks_history_without(name.as_str()),
+        replica.needs_history_of(name.as_str())
+    );
+    let is_up = (is_lacking || is_needed) && is_up.await;
+    if is_up && is_lacking {
+        return Err(ApiError::no_quorum(format!(
+            "without {name}, too few servers have all of the latency history. `tailbound cluster \
+             members` shows which cannot write it, or {COPYING}"
+        )));
     }
-    if replica.needs_history_of(name.as_str()).await && is_up().await {
+    if is_up && is_needed {
         let message = format!(
             "{name} may have the only copy of an earlier latency history, which is not imported \
              yet; remove it after that. Or stop it first, and carry that history to another server"
