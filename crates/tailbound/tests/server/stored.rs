@@ -63,6 +63,11 @@ fn serve(stored: &Path, folder: &str, first: &[&str]) -> (Child, [TcpSocket; 3],
     (server, ports, Api::new(format!("http://{api}"), None, &token))
 }
 
+/// A server of release 0.6 or later that restarts would wait to hear from it.
+async fn give_up_the_relay(api: &Api) {
+    api.until(200, "POST /v1/revocations", r#"{"role": "relay", "name": "relay-1"}"#).await;
+}
+
 /// The archives of releases since 0.5 have the windows that their server showed.
 async fn assert_has_history(stored: &Path, api: &Api) {
     let Ok(answers) = fs::read(stored.join("history.json")) else { return };
@@ -82,6 +87,9 @@ async fn assert_has_history(stored: &Path, api: &Api) {
 
 async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
     let (_server, _ports, api) = serve(stored, folder, first);
+    if first.is_empty() && stored.join("history.json").exists() {
+        give_up_the_relay(&api).await;
+    }
     if !first.is_empty() {
         // No relay is left to say which tokens were revoked.
         let admin = fs::read_to_string(stored.join(folder).join("admin.token")).unwrap();
@@ -166,6 +174,7 @@ async fn a_history_moves_to_a_restored_server_whenever_it_is_copied() {
                 server.kill().await.unwrap();
                 copy();
                 (server, _ports, api) = serve(stored, "new", &[]);
+                give_up_the_relay(&api).await;
             }
             assert_has_history(stored, &api).await;
             server.kill().await.unwrap();

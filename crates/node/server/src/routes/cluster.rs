@@ -128,15 +128,26 @@ pub async fn remove_member(
         tokio::spawn(async move { replica.consensus.hand_over().await });
         return Err(ApiError::no_quorum(format!("{name} is handing over the lead")));
     }
-    // The one that leaves may have the only copy. If it is down too, waiting would keep it for ever.
+    // It goes on if the client leaves.
+    let leaving = leaving.member.clone();
+    let removal = async move {
+        check_history(&replica, &leaving).await?;
+        remove_and_revoke(replica, write, name, leaving.api_address).await
+    };
+    tokio::spawn(async move { (removal.await, one_at_a_time).0 })
+        .await
+        .map_err(ApiError::internal)?
+}
+
+/// The one that leaves may have the only copy. If it is down too, waiting would keep it for ever.
+async fn check_history(replica: &Replica, leaving: &tailbound_consensus::Member) -> ApiResult<()> {
+    let name = &leaving.name;
     let is_up = async {
-        let dial = tailbound_transport::names::connect(&leaving.member.peer_address);
+        let dial = tailbound_transport::names::connect(&leaving.peer_address);
         matches!(tokio::time::timeout(COPY_AWAITED, dial).await, Ok(Ok(_)))
     };
-    let (is_lacking, is_needed) = tokio::join!(
-        replica.lacks_history_without(name.as_str()),
-        replica.needs_history_of(name.as_str())
-    );
+    let (is_lacking, is_needed) =
+        tokio::join!(replica.lacks_history_without(name), replica.needs_history_of(name));
     let is_up = (is_lacking || is_needed) && is_up.await;
     if is_up && is_lacking {
         return Err(ApiError::no_quorum(format!(
@@ -151,11 +162,7 @@ pub async fn remove_member(
         );
         return Err(Refusal::InUse(message).into());
     }
-    // It goes on if the client leaves.
-    let removal = remove_and_revoke(replica, write, name, leaving.member.api_address.clone());
-    tokio::spawn(async move { (removal.await, one_at_a_time).0 })
-        .await
-        .map_err(ApiError::internal)?
+    Ok(())
 }
 
 async fn remove_and_revoke(
