@@ -99,7 +99,10 @@ async fn assert_opens_whole(stored: &Path, folder: &str, first: &[&str]) {
         let tokens = api.until(200, "GET /v1/tokens", "").await;
         let names =
             tokens["tokens"].as_array().unwrap().iter().filter_map(|it| it["name"].as_str());
-        let new = Vec::from_iter(names.filter(|name| name.starts_with("restore-")));
+        // The stored cluster has been recovered before, in an earlier epoch.
+        let known = fs::read_to_string(stored.join("answers.json")).unwrap();
+        let is_new = |name: &&str| name.starts_with("restore-") && !known.contains(name);
+        let new = Vec::from_iter(names.filter(is_new));
         api.expect(200, &format!("DELETE /v1/tokens/{}", new[0]), "").await;
     }
     let mut answers: Value =
