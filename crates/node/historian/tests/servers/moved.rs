@@ -28,6 +28,7 @@ async fn a_folder_that_is_copied_to_any_server_is_imported_and_never_deleted() {
     old.start(0);
     old.elect(0).await;
     let seconds = old.report(100);
+    old.until_confirmed().await;
     old.assert_exact(0, seconds.clone()).await;
     until_saved(&mut old, 0).await;
     let files = Vec::from_iter(old.historian(0).pin().files());
@@ -55,6 +56,7 @@ async fn a_folder_that_is_copied_to_any_server_is_imported_and_never_deleted() {
         }
         rig.elect(0).await;
         let later = rig.report(10);
+        rig.until_confirmed().await;
 
         let all = WindowQuery::requests(JOB, seconds.clone(), 1);
         eventually("the import", async || {
