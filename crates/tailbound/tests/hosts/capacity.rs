@@ -50,6 +50,8 @@ async fn a_version_is_tested_in_the_room_that_is_free_before_it_takes_traffic() 
         Some(coverage(1.0).await).filter(|seconds| is_over && seconds.ends_with(&[1.0]))
     })
     .await;
+    // The second in which the test ended is the first of the last ten, unless it had just closed.
+    assert!(seconds.iter().rev().take(10).all(|it| *it == 1.0), "{seconds:?}");
     let (mean, whole) =
         (seconds.iter().sum::<f64>() / seconds.len() as f64, coverage(to - from).await);
     assert!(whole[0] >= mean - 0.1, "{whole:?} for {seconds:?}");
