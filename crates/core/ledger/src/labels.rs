@@ -62,16 +62,30 @@ impl Ledger {
         self.vouched.ptr_eq(&earlier.vouched)
     }
 
-    /// Whether `task` was given to an earlier holder of its host's name, and the present one may not have its secrets.
+    /// Whether the host of `task` may no longer have its secrets: it has lost root, or the task was given to
+    /// an earlier holder of its name.
     pub(crate) fn withholds_secrets(&self, job: &Job, task: &Task) -> bool {
         let host = self.host(task.host);
         let mut releases = [&job.current].into_iter().chain(job.stable());
+        let is_successor = || {
+            self.access.revocation(host.name()).is_some_and(|it| it.at.index > task.assigned_index)
+        };
         job.template_of(task).has_secrets()
-            && self
-                .access
-                .revocation(host.name())
-                .is_some_and(|it| it.at.index > task.assigned_index)
-            && releases.all(|it| self.missing_label(host, &it.spec).is_some())
+            && (self.lacks_permit(Some(task), host)
+                || is_successor()
+                    && releases.all(|it| self.missing_label(host, &it.spec).is_some()))
+    }
+
+    /// Whether other tasks on `host` could read the secrets of `task`, and no operator has allowed that.
+    fn lacks_permit(&self, task: Option<&Task>, host: &Host) -> bool {
+        let node = format!("agent/{}", host.name());
+        task.is_none_or(|it| it.id.0 > self.last_task_of_format_3)
+            && (shares_user(&host.hello) || self.access.exposed.contains(&node))
+            && !self.is_vouched(&node, SECRETS_WITHOUT_ROOT)
+    }
+
+    fn is_vouched(&self, node: &str, (key, value): (&str, &str)) -> bool {
+        self.vouched_labels(node).and_then(|it| it.get(key)).is_some_and(|it| it == value)
     }
 
     /// The first label that `spec` requires, and that `host` lacks or is not believed to have.
@@ -88,20 +102,14 @@ impl Ledger {
         spec: &'a JobSpec,
     ) -> Option<(&'a str, &'a str)> {
         let is_trusting = !spec.template.has_secrets();
-        let node = || format!("agent/{}", host.name());
-        let is_vouched = |(key, value): (&str, &str)| {
-            self.vouched_labels(&node()).and_then(|it| it.get(key)).is_some_and(|it| it == value)
-        };
+        let is_vouched = |label| self.is_vouched(&format!("agent/{}", host.name()), label);
         let mut required = spec.require.iter().map(|(key, value)| (key.as_str(), value.as_str()));
         let missing = required.find(|&(key, value)| {
             // Its certificate names it.
             let is_believed = || is_trusting || key == "host" || is_vouched((key, value));
             host.hello.labels.get(key).is_none_or(|it| it != value) || !is_believed()
         });
-        let is_exposed = || shares_user(&host.hello) || self.access.exposed.contains(&node());
-        let needs_permit =
-            !is_trusting && task.is_none_or(|it| it.id.0 > self.last_task_of_format_3);
-        let lacks_permit = || needs_permit && is_exposed() && !is_vouched(SECRETS_WITHOUT_ROOT);
+        let lacks_permit = || !is_trusting && self.lacks_permit(task, host);
         let unknown = || Some((NEWER_AGENT, host.too_old_for(&spec.template)?));
         missing.or_else(|| lacks_permit().then_some(SECRETS_WITHOUT_ROOT)).or_else(unknown)
     }

@@ -5,11 +5,11 @@ use tailbound_ledger::{
     VolumeRole::{Home, Removing, Spare},
 };
 use tailbound_migration::Stored;
-use tailbound_model::{Mono, Secret, UnixMillis, Version};
+use tailbound_model::{Incarnation, Mono, Secret, UnixMillis, Version};
 use tailbound_planner::Request;
 use tailbound_wire::{
-    Checksums, FolderId, Holdings, Notice, NoticeKind, ReadOrder, Report, Seal, Source, Trace,
-    VolumeId, VolumeUse,
+    Checksums, Desired, FolderId, Hello, Holdings, NO_USERS, Notice, NoticeKind, ReadOrder, Report,
+    Seal, Source, Trace, VolumeId, VolumeUse,
 };
 
 use crate::{
@@ -876,6 +876,24 @@ fn an_empty_mount_point_of_a_later_folder_holds_up_a_resume_and_of_a_known_one_d
         let doubt = world.ledger.doubt_of_search().unwrap_or_default();
         assert_eq!(doubt.contains("may be newer"), is_later, "{doubt}");
         assert_eq!(home(&world), first);
+    }
+}
+
+#[test]
+fn a_host_that_loses_root_and_keeps_its_key_is_sent_no_secret_of_its_replica() {
+    let mut world = World::new(1, 4.0);
+    world.request(Request::Access(AccessChange::SetSecret(
+        "key".parse().unwrap(),
+        Secret::new("text"),
+    )));
+    world.accept(&format!("{DB}; secrets.KEY = 'key'"));
+    world.run(5);
+    for (start, missing_controls, secrets) in [(2, vec![], 1), (3, vec![NO_USERS.into()], 0)] {
+        let (incarnation, before) = (Incarnation(start), Hello::clone(&world.host("h1").hello));
+        let hello = Hello { incarnation, missing_controls, alive: None, ..before };
+        accepted(world.commit(Change::Host(HostChange::Register(hello))));
+        let told = world.ledger.assignment(world.host("h1")).tasks.into_values().next().unwrap();
+        assert_eq!((told.secrets.len(), told.desired == Desired::Run), (secrets, secrets == 1));
     }
 }
 
