@@ -17,3 +17,11 @@ A seal of 0.6.0 has no name. It is foreign if it describes none of the folders t
 
 **Cost.** A field of cluster version 4, about 25 bytes in each seal. A folder that an operator renames for another job or replica needs `volume accept`.
 If a folder changed disks under 0.6.0, and its host reboots into this release while the servers are away, its replica waits for the servers.
+
+## What a model tester then found
+
+**ZA-5.** Two disks that were mounted at the volumes, and not at the replicas' folders, were swapped after a crash. `mkfs.ext4` dates a root in whole seconds, so the two had one birth.
+A folder's id now has its file system's too, on ext4. Other kinds' ids may change with the device, and disks that were cloned from one image share even that.
+The test is `folders_of_one_birth_differ_by_their_disks_if_both_are_known`.
+
+**ZA-6.** `--unverified` took another replica's folder if 0.6.0 had sealed it. A foreign seal with no name is now refused too. So a replica's own backup from 0.6.0, from before its folder last moved, needs `volume accept`.

@@ -12,5 +12,5 @@
 
 **Cost.** Each start of a replica with volumes reads every process's descriptors.
 
-**Left.** A writer is missed if it has mounted only a folder inside the volume, under another name, or has mapped a file and closed it.
+**Left.** An agent without root cannot read another user's descriptors (ZA-2). A lease on each file would tell, but takes a walk, and was not tried. A writer is also missed if it has mounted only a folder inside the volume, under another name, or has mapped a file and closed it.
 To match every open file by inode would take a walk of the volume at each restart, and to read every process's mappings would stall those processes.

@@ -177,7 +177,7 @@ mod tests {
 
     /// A walk of the folder with this inode.
     fn seen(inode: u64, files: u64) -> Sight {
-        let root = FolderId { born: None, inode: Some(inode) };
+        let root = FolderId { born: None, inode: Some(inode), disk: None };
         let empty_since = (files == 0).then_some(9);
         Sight { root, is_mount: false, empty_since, listing: Some(listing(files)) }
     }

@@ -102,6 +102,7 @@ pub const ADDED: &[Added] = &[
     (4, "Edit", "GiveUp"),
     (4, "Edit", "ImportLate"),
     (4, "Manifest", "has_late_import"),
+    (4, "FolderId", "disk"),
 ];
 
 /// The version of this program.

@@ -109,6 +109,8 @@ pub struct FolderId {
     pub born: Option<Duration>,
     /// Its inode's number.
     pub inode: Option<u64>,
+    /// Its file system's id, if that lasts. Disks that were formatted in one second differ only in this.
+    pub disk: Option<u64>,
 }
 
 impl FolderId {
@@ -117,13 +119,17 @@ impl FolderId {
     pub fn is_other_than(&self, other: &Self) -> bool {
         let by_birth = self.born.zip(other.born).map(|(own, other)| own != other);
         by_birth.or(self.inode.zip(other.inode).map(|(own, other)| own != other)) == Some(true)
+            || self.disk.zip(other.disk).is_some_and(|(own, other)| own != other)
     }
 }
 
 #[test]
 fn a_folder_is_known_by_its_birth_and_only_failing_that_by_its_inode() {
-    let id =
-        |(born, inode): (Option<u64>, _)| FolderId { born: born.map(Duration::from_secs), inode };
+    let id = |(born, inode): (Option<u64>, _)| FolderId {
+        born: born.map(Duration::from_secs),
+        inode,
+        disk: None,
+    };
     for (then, now, is_copy) in [
         ((Some(5), Some(2)), (Some(5), Some(3)), false),
         ((Some(5), Some(2)), (Some(6), Some(2)), true),
@@ -133,4 +139,13 @@ fn a_folder_is_known_by_its_birth_and_only_failing_that_by_its_inode() {
     ] {
         assert_eq!(id(now).is_other_than(&id(then)), is_copy, "{then:?} {now:?}");
     }
+}
+
+#[test]
+fn folders_of_one_birth_differ_by_their_disks_if_both_are_known() {
+    let on = |disk| FolderId { born: Some(Duration::from_secs(5)), inode: Some(2), disk };
+    assert_eq!(
+        [Some(1), Some(2), None].map(|it| on(it).is_other_than(&on(Some(1)))),
+        [false, true, false]
+    );
 }

@@ -788,7 +788,10 @@ fn a_seal_of_another_folder_does_not_replace_the_known_one() {
         (5, None, 5, 5),
         (6, Some(&id), 6, 6),
     ] {
-        let trace = Trace { root: FolderId { born: None, inode: Some(inode) }, ..Trace::default() };
+        let trace = Trace {
+            root: FolderId { born: None, inode: Some(inode), disk: None },
+            ..Trace::default()
+        };
         let (volumes, folder) = ([("data".into(), trace)].into(), folder.cloned());
         let seals = vec![(id.clone(), Seal { generation, volumes, folder, ..Seal::default() })];
         let report = Report { seals, ..blank_report(world.host("h1")) };

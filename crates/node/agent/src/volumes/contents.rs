@@ -38,7 +38,10 @@ pub fn folder_id(folder: &Path) -> io::Result<FolderId> {
     let (facts, disk) = (folder.metadata()?, rustix::fs::statfs(folder)?);
     let born = facts.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     let inode = (!RENUMBERING.contains(&disk.f_type)).then_some(facts.ino());
-    Ok(FolderId { born: born.filter(|it| !it.is_zero()), inode })
+    // Its id comes from its UUID. That of XFS, for one, changes with the device's name.
+    let is_ext4 = disk.f_type == libc::EXT4_SUPER_MAGIC;
+    let disk = is_ext4.then(|| rustix::fs::statvfs(folder)).transpose()?.map(|it| it.f_fsid);
+    Ok(FolderId { born: born.filter(|it| !it.is_zero()), inode, disk })
 }
 
 /// Lists a volume, unless it has more than `most` entries or its disk fails. This opens no file, and

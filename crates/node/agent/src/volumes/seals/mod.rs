@@ -116,7 +116,7 @@ impl Folder<'_> {
             self.check_present(volume)?;
             known
                 .foreign
-                .take_if(|it| it.folder.as_ref().is_none_or(|it| it.has_replica_of(self.id)));
+                .take_if(|it| it.folder.as_ref().is_some_and(|it| it.has_replica_of(self.id)));
             let mut suspect = self.look(names, 0)?;
             suspect.retain(|_, sight| sight.is_none() || known.foreign.is_some());
             if let Some((name, doubt)) = find_doubt(&known, true, &suspect) {

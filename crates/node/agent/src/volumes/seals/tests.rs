@@ -198,6 +198,9 @@ fn another_folder_does_not_vouch_for_itself_whichever_release_sealed_it() {
             swap(&host, &other);
             assert!(host.launch().unwrap_err().contains("is another folder's"));
             host.with(|folder, _| folder.check_source(&host.volume.evidence)).unwrap_err();
+            let unverified = VolumeUse { source: Some(Source::Unverified), ..host.volume.clone() };
+            let is_taken = host.with(|folder, names| folder.take_copy(&unverified, names).is_ok());
+            assert_eq!(is_taken, is_named && id == "db.0.2");
             host.run("mv db other; mv away db");
             assert_eq!(host.launch(), Ok(()));
             host.stop();
