@@ -14,6 +14,8 @@
 
 **Test.** `bad_versions::a_blip_of_one_replica_does_not_make_a_rollback_pass_over_the_version_that_serves`.
 
-**Cost and limits.** A version that shares the job with its predecessor is passed over.
+**The last part.** A version that still shared the job with its predecessor was passed over. It never rolled out, so it is no good version, and nobody can tell whether a client means it. From cluster version 4 on its note says that it served, and a `rollback` that would pass over it is refused and names both ways on.
 
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Test.** `failed_applies::a_rollback_does_not_pass_over_a_version_that_shared_the_job`.
+
+**Cost.** Such a rollback takes `--to`. An automatic one still returns to the last good version.

@@ -8,8 +8,6 @@
 
 **Fix.** A run records whether it was asked for with `--set`, and only such a run can be a backfill.
 
-**Test.** `pipelines::reverting_a_change_that_failed_in_a_run_by_hand_resumes_unless_values_were_set`.
+**The remainder.** If the trial used `--set`, a revert still resumed nothing, since such a run could not be told from a backfill. From cluster version 4 on, a run has values of its own only if they differ from the applied file's, and makes no version. See [the essay](../versions-and-runs.md).
 
-**Cost and limits.** If the trial used `--set`, a revert still resumes nothing. The servers see only the resulting specification, and so cannot tell it from a backfill.
-
-**Still open.** The [known issues](../../docs/known-issues.md) list what is left.
+**Test.** `pipelines::reverting_a_change_that_failed_in_a_run_by_hand_resumes_the_pipeline`.

@@ -106,9 +106,12 @@ pub fn is_built_into_lab(word: &str) -> bool {
 /// Does what the command line says.
 pub fn main() -> ExitCode {
     start_logging();
-    let matches = Program::command()
-        .try_get_matches()
-        .unwrap_or_else(|error| blame_dash(suggestions::amend(error, &Program::command())).exit());
+    let matches = Program::command().try_get_matches().unwrap_or_else(|error| {
+        if error.use_stderr() && std::env::args_os().nth(1).is_some_and(|it| it == "apply") {
+            let _or_there_is_no_cluster = block_on(cli::failed_apply::report_unread());
+        }
+        blame_dash(suggestions::amend(error, &Program::command())).exit()
+    });
     let json = wants_json(&matches);
     let program = Program::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     exit_code(run(program.command, json))

@@ -28,6 +28,36 @@ async fn cluster(hosts: usize) -> Cluster {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_after_an_apply_that_made_no_version_undoes_nothing() {
+    let mut cluster = cluster(1).await;
+    let file = |version: usize| format!("{WEB}env.V = '{version}'");
+    run(cluster.command(), "apply - --wait", file(0)).exits(0);
+    let failures = [
+        ("apply - --wait", "name = 'web'\ncommand = [".into()),
+        ("apply missing.toml --wait", String::new()),
+        ("apply - --wiat", file(9)),
+        ("apply - --wait", file(9).replace("64MiB", "900GiB")),
+        ("apply - --if-version 77", file(9)),
+        ("apply -", file(9)),
+    ];
+    let (outage, server) = (failures.len() - 1, cluster.leader().await.unwrap());
+    for (case, (line, input)) in failures.into_iter().enumerate() {
+        run(cluster.command(), "apply - --wait", file(case + 1)).exits(0);
+        if case == outage {
+            cluster.kill(&server).unwrap();
+        }
+        assert_ne!(run(cluster.command(), line, input).code, 0, "{line}");
+        if case == outage {
+            cluster.restart(&server).unwrap();
+            common::eventually("the server", async || cluster.client().job("web").await.ok()).await;
+        }
+        let advice = format!("`tailbound rollback web --to {}`", case + 1);
+        run(cluster.command(), "rollback web", "").exits(2).says(&advice);
+    }
+    assert_eq!(cluster.client().job("web").await.unwrap().spec["env"]["V"], "6");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_service_is_planned_deployed_changed_and_stopped() {
     let cluster = cluster(2).await;
     let tailbound = |line: &str, input: &str| run(cluster.command(), line, input);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tailbound_model::{
-    Class, HostName, JobKey, PromiseState, RunState, TaskId, TaskState, grouped,
+    Class, HostName, JobKey, JobRef, PromiseState, RunState, TaskId, TaskState, grouped,
 };
 
 use crate::{Error, Event, Measured, Note, Throttled};
@@ -24,6 +24,23 @@ inputs! {
     pub struct Scale {
         /// The new number of replicas.
         pub replicas: u32,
+    }
+
+    /// The body of `POST /v1/failed-applies`.
+    pub struct FailedApply {
+        /// The jobs that the deploy was for. If that is not known, give none: it then counts for every job, but only for this token.
+        pub jobs: Vec<AttemptedJob>,
+    }
+
+    /// One job of a deploy that failed.
+    pub struct AttemptedJob {
+        /// The job.
+        pub name: JobRef,
+        /// The `version` with which its file was accepted, if it was.
+        pub version: Option<u32>,
+        /// The `changed` of that answer.
+        #[serde(default)]
+        pub changed: bool,
     }
 
     /// The query of `POST /v1/jobs/NAME/run`.
@@ -54,7 +71,7 @@ bodies! {
     pub struct Applied {
         /// The write's position in the log.
         pub index: u64,
-        /// The job's version after the write.
+        /// The version that the write made, or else the one that the job runs.
         pub version: u64,
         /// False if the job was already as submitted.
         pub changed: bool,
@@ -63,9 +80,12 @@ bodies! {
         /// The id of the run that it asked for, if it did.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub run: Option<u32>,
-        /// Present if the version waits for the jobs in its `after`, and so has no number yet. Pass it to `/outcome`.
+        /// Present if the version waits for the jobs in its `after`. `/outcome` takes it in place of `version`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub deferred: Option<u64>,
+        /// The version that was waiting, if the write gave it up.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub withdrawn: Option<u64>,
     }
 
     /// One task's host.
@@ -80,7 +100,7 @@ bodies! {
 
     /// The answer to `POST /v1/jobs/NAME/plan`. A plan changes nothing.
     pub struct Plan {
-        /// The job's present version, for `If-Match`; 0 if it does not exist.
+        /// The job's newest version that runs or waits, for `If-Match`; 0 if it does not exist.
         pub version: u64,
         /// The fields that would change.
         pub diff: Vec<FieldChange>,

@@ -12,7 +12,7 @@ inputs! {
         pub overlapping: Option<bool>,
         /// The end of every task, after the job was stopped.
         pub stop: Option<bool>,
-        /// The version that was accepted with this `deferred`. Once that has started, the answer has its `version`.
+        /// The version that was accepted with this `deferred`.
         pub deferred: Option<u64>,
     }
 }
@@ -37,7 +37,7 @@ bodies! {
         /// True if a stop was judged.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub stop: Option<bool>,
-        /// The deferred version that was judged, if it has not started.
+        /// Stands for `version` while some server is of release 0.6, if that version has not started.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub deferred: Option<u64>,
     }

@@ -68,6 +68,8 @@ bodies! {
         Abandoned,
         /// Its rollout failed.
         Failed,
+        /// It waits for the jobs in its `after`.
+        Waiting,
     }
 
     /// A version's canaries beside the old replicas, over the same seconds.

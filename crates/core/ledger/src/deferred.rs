@@ -1,7 +1,7 @@
-//! Versions of services that wait for the jobs in their `after`.
+//! The rules of cluster version 3, in which a version that waits has no number and lies beside its job.
 //!
-//! Such a version is only a request that the ledger keeps. The planner submits it when its turn comes, so
-//! until then the service is replaced, drained and scaled exactly as before.
+//! A cluster keeps them only while it has a server of release 0.6. The entry that raises its version
+//! hands every such version to its job, and nothing here is used again.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -9,64 +9,41 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{JobId, JobKey, JobSpec, RunState};
 
 use crate::{
-    Cause, Conflict, Declaration, Event, EventKind, FINISHED_RETENTION, Job, Ledger, Receipt,
-    Refusal, Rollout, RunTerms, Steady, events::bounded, outcome::Rejection,
+    Cause, Conflict, Declaration, DeferralChange, Event, EventKind, FINISHED_RETENTION, Job,
+    Ledger, Pending, Receipt, Refusal, Rollout, RunTerms, Steady, Turn, WaitState, Waiting,
+    events::bounded,
+    outcome::Rejection,
+    waiting::{ACCEPTED, DROPPED},
 };
 
-/// Of one team's services, those that may wait at once. The leader looks at each twice a second.
-const MAX_WAITING: usize = 200;
+/// The reasons with which release 0.6 dropped a version at a client's request.
+const WITHDRAWALS: [&str; 3] =
+    ["the running version was applied", "the job was stopped", "the job was rolled back"];
 
 /// A service's latest version that had to wait.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Deferred {
-    /// Names it to the reconciler, since its job may not exist yet. No job has this id.
-    pub id: JobId,
+pub(crate) struct Deferred {
+    /// Names it to the reconciler. No job has this id.
+    pub(crate) id: JobId,
     /// The log index at which it was accepted, by which clients name it.
-    pub index: u64,
-    /// The name of the token that asked for it.
-    pub by: Option<Arc<str>>,
-    /// How far it has come.
-    pub state: DeferredState,
+    index: u64,
+    by: Option<Arc<str>>,
+    state: DeferredState,
     /// The log index at which that last changed, and the time.
     changed: (u64, Steady),
 }
 
-/// How far a deferred version has come.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum DeferredState {
-    /// It waits: for room if it has an obstacle, and otherwise for other jobs.
+enum DeferredState {
+    /// For room if it has an obstacle, and otherwise for other jobs.
     Waiting(Arc<JobSpec>, Option<String>),
     /// It has become this version.
     Started(u32),
-    /// It will never start, for this reason.
     Dropped(String),
 }
 
-/// A change to a deferred version.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum DeferralChange {
-    /// Keeps this version for later, in place of any other that waits.
-    Defer(Arc<JobSpec>),
-    /// Records why a version whose turn has come cannot start.
-    Block(JobKey, String),
-    /// Gives a version up, for this reason.
-    Drop(JobKey, String),
-}
-
-/// Whether the jobs in a service's `after` let a version start.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Turn {
-    /// They do.
-    Come,
-    /// Not yet, with what it waits for.
-    Later(String),
-    /// They never will, with the reason.
-    Never(String),
-}
-
 impl Deferred {
-    /// The version, while it waits.
-    pub fn spec(&self) -> Option<&Arc<JobSpec>> {
+    pub(crate) fn spec(&self) -> Option<&Arc<JobSpec>> {
         match &self.state {
             DeferredState::Waiting(spec, _) => Some(spec),
             _ => None,
@@ -75,7 +52,7 @@ impl Deferred {
 }
 
 impl DeferralChange {
-    pub(crate) fn apply(
+    pub(crate) fn apply_in_version_3(
         &self,
         ledger: &mut Ledger,
         receipt: &mut Receipt,
@@ -96,55 +73,103 @@ impl DeferralChange {
                 ledger.waiting_version(name).ok_or(Conflict::Job)?;
                 ledger.drop_deferred(name, reason);
             }
+            Self::Wait(..) | Self::Withdraw(..) | Self::Scale(..) => Err(Conflict::Premise)?,
         }
         Ok(())
     }
 }
 
 impl Ledger {
-    /// The service's latest version that had to wait. One that no longer waits is kept for an hour or more.
-    pub fn deferred(&self, name: &JobKey) -> Option<&Deferred> {
-        self.deferred.get(name)
+    /// A copy to read from, in which each version that waits belongs to its job, unless it does already.
+    pub fn with_waiting_versions(&self) -> Option<Self> {
+        let mut copy = (!self.deferred.is_empty()).then(|| self.clone())?;
+        copy.number_waiting_versions();
+        copy.events.clone_from(&self.events);
+        Some(copy)
     }
 
-    /// The service's version that waits, if it has one.
-    pub fn waiting_version(&self, name: &JobKey) -> Option<&Arc<JobSpec>> {
-        self.deferred(name)?.spec()
+    /// Takes the ledger from cluster version 3 to 4.
+    pub(crate) fn number_waiting_versions(&mut self) {
+        // A team could be removed while its version waited.
+        let owned =
+            self.deferred.clone().into_iter().filter(|(it, _)| self.team(it.team()).is_ok());
+        self.deferred = owned.collect();
+        let turns = self.still_deferred().map(|(it, spec)| self.turn_since(spec, it.index));
+        let mut turns = Vec::from_iter(turns).into_iter();
+        self.cluster_version = 4;
+        let (mut waiting, by) = (Vec::new(), self.events.by.take());
+        for (name, deferred) in std::mem::take(&mut self.deferred) {
+            let _or_it_has_no_record = self.revive(name.as_str());
+            let DeferredState::Waiting(spec, obstacle) = &deferred.state else {
+                self.keep_outcome(&name, deferred);
+                continue;
+            };
+            let id = self.add_waiting_version(spec, "".into());
+            let waited = self.job_mut(id).newest_wait_mut();
+            (waited.index, waited.by) = (deferred.index, deferred.by.clone());
+            self.job_mut(id).waiting_mut().obstacle.clone_from(obstacle);
+            waiting.push((id, spec.clone(), turns.next()));
+        }
+        // One may follow another, so all have their numbers first.
+        self.tie_runs_to_versions();
+        for (id, spec, _) in &waiting {
+            self.tie_waiting_version(*id, self.runs_to_follow(spec, &RunTerms::default()));
+        }
+        for (id, _, turn) in waiting {
+            match turn {
+                Some(Turn::Never(reason)) => self.end_wait(id, WaitState::Dropped(reason)),
+                _ => self.review_waiting_version(id),
+            }
+            self.index_job(id);
+        }
+        self.pass_on_ends();
+        self.events.by = by;
     }
 
-    /// Every version that waits, in order of name.
-    pub fn waiting_versions(&self) -> impl Iterator<Item = (&Deferred, &Arc<JobSpec>)> {
+    /// Keeps what came of a version that no longer waits, unless another has come since.
+    fn keep_outcome(&mut self, name: &JobKey, Deferred { index, by, state, .. }: Deferred) {
+        let Some(job) = self.job_named(name.as_str()) else { return };
+        let (id, next) = (job.id, job.current.version + 1);
+        let (version, state) = match state {
+            DeferredState::Started(version) if version < next => (version, WaitState::Started),
+            DeferredState::Dropped(reason) if job.declared_index < index => {
+                let is_withdrawn = WITHDRAWALS.contains(&&*reason);
+                (next, if is_withdrawn { WaitState::Withdrawn } else { WaitState::Dropped }(reason))
+            }
+            _ => return,
+        };
+        let (first, time, changes) = (version, self.stamp.wall, "".into());
+        self.job_mut(id).waits =
+            [crate::Waited { version, first, index, time, by, changes, state }].into();
+        self.index_job(id);
+    }
+
+    /// The log index of the service's last version that had to wait and why it was dropped, if it was.
+    pub fn dropped_in_version_3(&self, name: &JobKey) -> Option<(u64, &str)> {
+        match self.deferred.get(name)? {
+            Deferred { index, state: DeferredState::Dropped(reason), .. } => Some((*index, reason)),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn still_deferred(&self) -> impl Iterator<Item = (&Deferred, &Arc<JobSpec>)> {
         self.deferred.values().filter_map(|it| Some((it, it.spec()?)))
     }
 
-    /// What the service's waiting version waits for, in words.
-    pub fn explain_deferred(&self, name: &JobKey) -> Option<String> {
-        let deferred = self.deferred(name)?;
-        let DeferredState::Waiting(spec, obstacle) = &deferred.state else { return None };
-        Some(match (self.turn_of(spec, deferred.index), obstacle) {
-            (Turn::Later(awaited), _) => format!("waits for {awaited}"),
-            (Turn::Never(reason), _) => format!("will not start, since {reason}"),
-            (Turn::Come, Some(obstacle)) => format!("waits for room: {obstacle}"),
-            (Turn::Come, None) => "is about to start".into(),
-        })
+    pub(crate) fn pending_in_version_3(&self, id: JobId) -> Option<Pending> {
+        let deferred = self.deferred.values().find(|it| it.id == id)?;
+        let DeferredState::Waiting(spec, obstacle) = deferred.state.clone() else { return None };
+        let turn = self.turn_since(&spec, deferred.index);
+        let waiting = Waiting { spec, awaits: Box::default(), count: None, obstacle };
+        Some(Pending { waiting, by: deferred.by.clone(), turn })
     }
 
-    /// Whether `spec` may start. A service that it follows counts as failed if a version of that has
-    /// failed from log index `since` on.
-    pub fn turn_of(&self, spec: &JobSpec, since: u64) -> Turn {
-        let mut awaited = Vec::new();
-        for run in self.runs_to_follow(spec, &RunTerms::default()) {
-            if let Some(reason) = self.dead_end_since(&run, since) {
-                return Turn::Never(reason);
-            }
-            if self.state_of_run(&run) != Some(RunState::Succeeded) {
-                awaited.push(self.describe_awaited(&run));
-            }
-        }
-        if awaited.is_empty() { Turn::Come } else { Turn::Later(awaited.join(" and for ")) }
+    fn turn_since(&self, spec: &JobSpec, since: u64) -> Turn {
+        self.turn_after(&self.runs_to_follow(spec, &RunTerms::default()), since)
     }
 
-    /// How a service stands for the jobs that follow it, as if its rollout were a run. `None` for any other job.
+    /// How a service stands for the jobs that follow it, as if its rollout were a run. It counts as failed
+    /// if a version has failed from log index `since` on. `None` for any other job or cluster version.
     pub(crate) fn state_of_service(&self, name: &JobKey, since: u64) -> Option<RunState> {
         let of_job = |job: &Job| {
             (!job.spec().shape.is_batch()).then(|| match job.rollout {
@@ -154,16 +179,15 @@ impl Ledger {
                 }
                 Rollout::Failed => RunState::Failed,
                 Rollout::Complete => RunState::Succeeded,
-                // The old version serves for as long as a canary is held.
                 _ if job.canary.is_some() => RunState::Succeeded,
                 Rollout::Rolling | Rollout::RollingBack => RunState::Running,
             })
         };
-        if self.cluster_version() < 3 {
+        if self.cluster_version() != 3 {
             return None;
         }
         let present = self.with_job(name, of_job);
-        match self.deferred(name).map(|it| (&it.state, it.changed.0)) {
+        match self.deferred.get(name).map(|it| (&it.state, it.changed.0)) {
             Some((DeferredState::Waiting(..), _)) => Some(RunState::Waiting),
             Some((DeferredState::Dropped(_), at)) if at >= since && present != Some(None) => {
                 Some(RunState::Skipped)
@@ -175,17 +199,12 @@ impl Ledger {
     fn defer(&mut self, spec: &Arc<JobSpec>) -> Result<u64, Refusal> {
         let name = &spec.name;
         // One that is about to be dropped must not take this request with it.
-        if let Some(same) = self.deferred(name).filter(|it| it.spec() == Some(spec))
-            && !matches!(self.turn_of(spec, same.index), Turn::Never(_))
+        if let Some(same) = self.deferred.get(name).filter(|it| it.spec() == Some(spec))
+            && !matches!(self.turn_since(spec, same.index), Turn::Never(_))
         {
             return Ok(same.index);
         }
-        let of_team = self.waiting_versions().filter(|(_, it)| it.name.team() == name.team());
-        if of_team.filter(|(_, it)| it.name != *name).count() >= MAX_WAITING {
-            return Err(Refusal::Limit(format!(
-                "the team has its limit of {MAX_WAITING} services that wait for other jobs; try again later"
-            )));
-        }
+        Self::check_room_to_wait(name, self.still_deferred().map(|(_, it)| &it.name))?;
         let changed = (self.version.index, self.stamp.steady);
         let is_kept = |it: &Deferred| {
             it.spec().is_some() || changed.1.since(it.changed.1) <= FINISHED_RETENTION
@@ -195,15 +214,16 @@ impl Ledger {
         let (id, state) = (JobId(self.last_job), DeferredState::Waiting(spec.clone(), None));
         let (index, by) = (changed.0, self.events.by.clone());
         self.deferred.insert(name.clone(), Deferred { id, index, by, state, changed });
-        let reason = format!("a version that {}", self.explain_deferred(name).unwrap_or_default());
+        let reason = format!("{ACCEPTED}{}", self.explain_turn(self.turn_since(spec, index), None));
         self.record(Event::new(EventKind::Submitted).job(name).because(&*reason));
         Ok(changed.0)
     }
 
     /// A client's file ends the wait, whether it is the one that waited or another.
     pub(crate) fn end_deferral(&mut self, Declaration { spec, parent, cause, .. }: &Declaration) {
-        let waiting = self.waiting_version(&spec.name).filter(|_| *cause == Cause::Submit);
-        let (Some(waiting), version) = (waiting, parent + 1) else { return };
+        let waiting = self.deferred.get(&spec.name).and_then(Deferred::spec);
+        let Some(waiting) = waiting.filter(|_| *cause == Cause::Submit) else { return };
+        let version = parent + 1;
         let state = match waiting == spec {
             true => DeferredState::Started(version),
             false => DeferredState::Dropped(format!("version {version} was applied in its place")),
@@ -212,7 +232,7 @@ impl Ledger {
     }
 
     fn drop_deferred(&mut self, name: &JobKey, reason: &str) {
-        let told = format!("the version that waited was not started: {reason}");
+        let told = format!("{DROPPED}{reason}");
         self.record(Event::new(EventKind::RolloutFailed).job(name).because(&*told));
         self.set_deferred(name, DeferredState::Dropped(bounded(reason).into()));
         for follower in BTreeSet::from_iter(self.followers_of(name).map(|it| it.0)) {

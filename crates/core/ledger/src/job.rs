@@ -114,6 +114,18 @@ pub struct Job {
     /// See [`Job::hearing`].
     #[serde(default)]
     pub(crate) hearing: Option<Arc<crate::Hearing>>,
+    /// See [`Job::waits`].
+    #[serde(default)]
+    pub(crate) waits: Arc<[crate::Waited]>,
+    /// The revision whose replicas were seen to last, if it has no `ready` check and a job followed it.
+    #[serde(default)]
+    pub(crate) lasted: Option<u32>,
+    /// See [`Job::file`].
+    #[serde(default)]
+    pub(crate) file: Option<Box<Release>>,
+    /// The log index at which a deploy failed without a version of its own.
+    #[serde(default)]
+    pub(crate) failed_apply: Option<u64>,
 }
 
 /// One version of a job, with what has been learned about its size.
@@ -148,6 +160,9 @@ pub struct Release {
     /// Whether a rollback has left it, and nothing has rolled out since. A rollback must name it.
     #[serde(default)]
     pub is_left: bool,
+    /// Whether it is what a run was asked for with, and not a file that was applied. See [`Job::file`].
+    #[serde(default)]
+    pub is_of_a_run: bool,
 }
 
 impl Release {
@@ -199,7 +214,7 @@ pub struct KnownHarm {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum JobState {
-    /// All its tasks wait for a host.
+    /// All its tasks wait for a host, or its only version for other jobs.
     Queued,
     /// A version is rolling out.
     Deploying,
@@ -307,12 +322,14 @@ impl Job {
     pub fn is_undoing_a_failure(&self) -> bool {
         let failed = self.failed_version.as_ref();
         self.rollout == Rollout::RollingBack
-            && failed.is_some_and(|failed| failed.version + 1 == self.current.version)
+            && failed
+                .is_some_and(|failed| failed.version == self.version_before(self.current.version))
     }
 
     /// Its state in one word.
     pub fn state(&self) -> JobState {
         match self.rollout {
+            _ if self.stopped && self.is_idle() && self.waiting().is_some() => JobState::Queued,
             _ if self.stopped && self.is_idle() => JobState::Stopped,
             _ if self.stopped => JobState::Stopping,
             _ if self.live.is_empty() && !self.is_idle() => JobState::Queued,

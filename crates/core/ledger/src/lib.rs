@@ -24,6 +24,7 @@ mod encoded;
 mod events;
 mod every_host;
 mod exec;
+mod failed_applies;
 mod health;
 mod hearing;
 mod history;
@@ -63,6 +64,7 @@ mod usage;
 mod users;
 mod versions;
 mod volumes;
+mod waiting;
 mod way_back;
 mod words;
 
@@ -75,9 +77,10 @@ pub use change::{
     HostChange, JobChange, RolloutChange, TaskRef, VolumeChange,
 };
 pub use copy::{Volume, VolumeRole};
-pub use deferred::{DeferralChange, Deferred, DeferredState, Turn};
+pub(crate) use deferred::Deferred;
 pub use draft::{Draft, Transaction};
 pub use events::{Event, EventKind, EventRef, KEPT_EVENTS, Topic};
+pub use failed_applies::Attempt;
 pub use health::{Freeze, Health, Sickness, Symptom};
 pub use hearing::{Hearing, Inquiry, Spell, Witness};
 pub use history::{FINISHED_RETENTION, Finished, Listed};
@@ -90,7 +93,7 @@ pub use mentions::ANOTHER_TEAMS_JOB;
 pub use outcome::{
     Conflict, Displaced, Exclusion, NoRoom, Obstacle, Outcome, Placement, Receipt, Refusal,
 };
-pub use pipeline::{BatchRun, LastRuns, RunTerms};
+pub use pipeline::{BatchRun, LastRuns, RunTerms, Tie};
 pub use programs::{Programs, Relative};
 pub use progress::{Bar, Course, Habits, Track};
 pub use queue::Queued;
@@ -109,4 +112,5 @@ pub use trial::{Lives, Proof, Score, Scores, Watch};
 pub use usage::{Meter, Usage};
 pub use versions::VersionNote;
 pub use volumes::VolumeOrder;
+pub use waiting::{DeferralChange, Pending, Turn, WaitState, Waited, Waiting};
 pub use words::Words;

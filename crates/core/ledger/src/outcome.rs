@@ -34,12 +34,15 @@ pub struct Receipt {
     /// The id of the run that it asked for.
     #[serde(default)]
     pub run: Option<u32>,
-    /// If the version has to wait for other jobs, its [`crate::Deferred::index`].
+    /// If the version has to wait for other jobs, its [`crate::Waited::index`].
     #[serde(default)]
     pub deferred: Option<u64>,
     /// When the join token that it made was issued, and when that expires.
     #[serde(default)]
     pub join_token: Option<(Version, UnixMillis)>,
+    /// The waiting version that it gave up.
+    #[serde(default)]
+    pub withdrawn: Option<u32>,
 }
 
 /// Where one replica is.

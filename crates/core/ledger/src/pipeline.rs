@@ -5,7 +5,9 @@
 
 mod last_runs;
 mod resume;
+mod rollouts;
 mod scheduled;
+mod values;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +27,9 @@ const MAX_OPEN_RUNS: usize = 100;
 const MAX_RUNS: usize = MAX_OPEN_RUNS + RUNS_IN_A_RECORD;
 pub(crate) const RUNS_IN_A_RECORD: usize = 16;
 
+/// A job, and the run or the version of it that something waits for.
+pub type Tie = (JobKey, u32);
+
 /// One request to run all of a batch job's tasks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BatchRun {
@@ -40,7 +45,7 @@ pub struct BatchRun {
     pub succeeded: u32,
     /// Those that failed with no retry left.
     pub failed: u32,
-    /// The runs that it still waits for.
+    /// The runs and rollouts that it still waits for.
     pub awaits: Box<[(JobKey, u32)]>,
     /// Why it did not succeed, or will not.
     pub reason: Option<Arc<str>>,
@@ -66,12 +71,15 @@ pub struct BatchRun {
     /// Whether it is such a repeat, and tasks that the new version stopped have yet to end.
     #[serde(default)]
     pub(crate) awaits_cut_tasks: bool,
-    /// Whether it is an extra run of a version that `run --set` made, as a backfill is.
+    /// Whether it is an extra run of a version that `run --set` made, as it did before cluster version 4.
     #[serde(default)]
     pub(crate) has_own_values: bool,
-    /// Whether it is an extra run that was asked for with `--set`, whatever made its version.
+    /// Unused. Cluster versions 2 and 3 set it in an extra run that was asked for with `--set`.
     #[serde(default)]
     pub(crate) has_variables: bool,
+    /// Whether it has values of its own, and so says nothing of its version.
+    #[serde(default)]
+    pub is_apart: bool,
 }
 
 /// Why there is a run.
@@ -113,6 +121,11 @@ impl HeldRun {
 }
 
 impl BatchRun {
+    /// Whether it runs the file of `version`.
+    pub fn is_of(&self, version: u32) -> bool {
+        self.version == version && !self.is_apart
+    }
+
     /// Whether it waits or runs.
     pub fn is_open(&self) -> bool {
         matches!(self.state, RunState::Waiting | RunState::Running)
@@ -140,7 +153,9 @@ impl Job {
         let runs = self.runs[first..].iter().filter(|_| is_counted);
         // The counters also cover ended runs that are no longer listed.
         let left = runs.map(|run| u64::from(run.tasks.saturating_sub(run.succeeded + run.failed)));
-        (self.succeeded + self.failed + left.sum::<u64>()).max(self.current.replicas.into())
+        let least = self.runs.last().filter(|run| run.is_apart).map(|run| run.tasks);
+        let least = least.unwrap_or(self.current.replicas);
+        (self.succeeded + self.failed + left.sum::<u64>()).max(least.into())
     }
 
     /// Whether a task failed or a run was skipped, since it last had nothing to do.
@@ -157,7 +172,7 @@ impl Job {
 
     /// Whether a task failed in one of a batch version's listed runs, and none of them succeeded.
     fn has_only_failed(&self, version: u32) -> bool {
-        let runs = || self.runs.iter().filter(|run| run.version == version);
+        let runs = || self.runs.iter().filter(|run| run.is_of(version));
         runs().any(|run| run.failed > 0) && runs().all(|run| run.state != RunState::Succeeded)
     }
 
@@ -172,6 +187,7 @@ impl Job {
         }
         if matches!(&self.runs[..], [only] if only.version == self.current.version && only.state == RunState::Succeeded)
             && self.runs[0].is_plain()
+            && self.file.is_none()
             && self.has_succeeded()
         {
             self.runs = Arc::default();
@@ -207,6 +223,7 @@ impl Job {
             awaits_cut_tasks: false,
             has_own_values: false,
             has_variables: false,
+            is_apart: self.current.is_of_a_run,
         })
     }
 
@@ -302,8 +319,12 @@ impl Ledger {
 
     pub(crate) fn state_of_run(&self, (job, run): &(JobKey, u32)) -> Option<RunState> {
         let is_to_come = (*run == 1).then_some(RunState::Waiting);
-        let of_batch = || self.with_job(job, |job| job.state_of_run(*run)).unwrap_or(is_to_come);
-        self.state_of_service(job, self.version.index).or_else(of_batch)
+        let state = |job: &Job| match self.awaited_version(job, *run) {
+            Some((_, state)) => Some(state),
+            None => job.state_of_run(*run),
+        };
+        let of_job = || self.with_job(job, state).unwrap_or(is_to_come);
+        self.state_of_service(job, self.version.index).or_else(of_job)
     }
 
     /// Why a run that awaits `run` can never start, if that is so.
@@ -313,12 +334,18 @@ impl Ledger {
 
     /// The same for what has waited since that log index, and may have missed a rollout's failure.
     pub(crate) fn dead_end_since(&self, run: &(JobKey, u32), since: u64) -> Option<String> {
-        if let Some(state) = self.state_of_service(&run.0, since) {
+        let of_version = || {
+            let (version, state) =
+                self.with_job(&run.0, |it| self.awaited_version(it, run.1))??;
+            Some((format!("{} version {version}", run.0), state))
+        };
+        let of_service = self.state_of_service(&run.0, since).map(|it| (run.0.to_string(), it));
+        if let Some((awaited, state)) = of_service.or_else(of_version) {
             return match state {
                 RunState::Waiting | RunState::Running | RunState::Succeeded => None,
                 RunState::Stopped => Some(format!("{} is stopped", run.0)),
                 RunState::Failed | RunState::Skipped => {
-                    Some(format!("{} was not rolled out", run.0))
+                    Some(format!("{awaited} was not rolled out"))
                 }
             };
         }
@@ -337,9 +364,13 @@ impl Ledger {
     }
 
     pub(crate) fn runs_to_follow(&self, spec: &JobSpec, terms: &RunTerms) -> Box<[(JobKey, u32)]> {
-        let latest = |job: &JobKey| self.with_job(job, Job::run_to_follow).unwrap_or(1);
-        let run = |job: &JobKey| terms.after.get(job).copied().unwrap_or_else(|| latest(job));
-        let mut runs = Vec::from_iter(spec.predecessors().map(|job| (job.clone(), run(&job))));
+        let ties = |name: JobKey| {
+            let named = terms.after.get(&name).copied();
+            let numbers = self.with_job(&name, |job| self.numbers_to_follow(job, named, terms));
+            let numbers = numbers.unwrap_or_else(|| vec![named.unwrap_or(1)]);
+            numbers.into_iter().map(move |number| (name.clone(), number))
+        };
+        let mut runs = Vec::from_iter(spec.predecessors().flat_map(ties));
         if self.cluster_version() < 3
             || matches!(spec.shape, Shape::Batch { schedule: Some(_), .. })
         {
@@ -351,14 +382,29 @@ impl Ledger {
         stages.retain(|(job, _)| !terms.after.contains_key(job));
         while let Some(stage) = stages.pop() {
             for job in self.stages_before(&stage) {
-                let run = self.with_job(&job, |it| (!it.stopped).then(|| it.run_to_follow()));
-                if let Some(run) = run.flatten().filter(|_| seen.insert(job.clone())) {
-                    stages.push((job.clone(), run));
-                    runs.push((job, run));
+                let goes_on = self.with_job(&job, |it| !it.stopped || it.waiting().is_some());
+                if goes_on == Some(true) && seen.insert(job.clone()) {
+                    stages.extend(ties(job.clone()));
+                    runs.extend(ties(job));
                 }
             }
         }
         runs.into()
+    }
+
+    /// The version or the runs of `job` that a follower with these `terms` waits for.
+    fn numbers_to_follow(&self, job: &Job, named: Option<u32>, terms: &RunTerms) -> Vec<u32> {
+        if let Some(number) = self.version_to_follow(job).or(named) {
+            return vec![number];
+        }
+        let latest = job.run_to_follow();
+        // A run with values of its own cannot stand for the file's, though it may be what is meant.
+        match job.run_of_file().filter(|_| !terms.alongside) {
+            Some(own) if job.run_numbered(latest).is_some_and(BatchRun::is_open) => {
+                vec![latest, own]
+            }
+            own => vec![own.unwrap_or(latest)],
+        }
     }
 
     /// The jobs in the `after` of a job with no schedule, once `run` has ceased to wait for them.
@@ -377,15 +423,24 @@ impl Ledger {
     pub(crate) fn runs_badly(&self, job: &Job) -> bool {
         let version = job.current.version;
         let is_retry = |failures, run| {
-            failures > 0 && job.run_numbered(run).is_some_and(|it| it.version == version)
+            failures > 0 && job.run_numbered(run).is_some_and(|it| it.is_of(version))
         };
         job.has_only_failed(version)
-            || job.runs.iter().all(|run| run.version != version || run.succeeded == 0)
+            || job.runs.iter().all(|run| !run.is_of(version) || run.succeeded == 0)
                 && (self.tasks_of(job).any(|(task, _)| is_retry(task.failures, task.run))
                     || job.queue().any(|it| is_retry(it.failures, it.run)))
     }
 
-    pub(crate) fn describe_awaited(&self, (job, run): &(JobKey, u32)) -> String {
+    pub(crate) fn describe_all(&self, ties: &[Tie]) -> String {
+        Vec::from_iter(ties.iter().map(|it| self.describe_awaited(it))).join(" and for ")
+    }
+
+    fn describe_awaited(&self, (job, run): &Tie) -> String {
+        if let Some((version, _)) =
+            self.with_job(job, |it| self.awaited_version(it, *run)).flatten()
+        {
+            return format!("{job} version {version} to roll out");
+        }
         match self.with_job(job, |it| it.spec().shape.is_batch()) {
             _ if self.state_of_service(job, self.version.index).is_some() => {
                 format!("{job} to roll out")
@@ -398,8 +453,7 @@ impl Ledger {
 
     /// What `run` waits for, in words.
     pub fn explain_wait(&self, run: &BatchRun) -> Option<String> {
-        let awaited = run.awaits.iter().map(|it| self.describe_awaited(it));
-        let awaited = Vec::from_iter(awaited).join(" and for ");
+        let awaited = self.describe_all(&run.awaits);
         let awaited = match &*awaited {
             "" if run.awaits_cut_tasks => "the tasks of the run that it repeats to end",
             "" => "room in the queue",
@@ -417,7 +471,7 @@ impl Ledger {
         {
             return refuse(format!("{} is a service, so it never finishes", service.name()));
         }
-        let unless_stopped = |job: &Job| (!job.stopped).then(|| job.current.spec.clone());
+        let unless_stopped = |job: &Job| (!job.stopped).then(|| job.file().spec.clone());
         let other = |name: &JobKey| {
             let counts = self.cluster_version() >= 2 || !self.has_only_record(name.as_str());
             let present = || self.with_job(name, unless_stopped).flatten().filter(|_| counts);
@@ -432,12 +486,17 @@ impl Ledger {
         let Some(run) = job.next_run() else { return };
         let mut run = BatchRun { awaits: self.runs_to_follow(job.spec(), terms), ..run };
         self.note_occasion(job, &mut run, occasion);
-        let is_alike = |it: &BatchRun| it.version == run.version && it.has_own_values;
-        let made_its_version = terms.alongside && self.is_just_declared(job);
-        run.has_variables = run.extra && terms.alongside;
-        run.has_own_values =
-            run.extra && (made_its_version || job.runs.last().is_some_and(is_alike));
-        let dropped = job.runs.iter().find(|it| job.runs.len() >= MAX_RUNS && !it.is_open());
+        if !self.keeps_values_in_runs() {
+            let is_alike = |it: &BatchRun| it.version == run.version && it.has_own_values;
+            let made_its_version = terms.alongside && self.is_just_declared(job);
+            run.has_variables = run.extra && terms.alongside;
+            run.has_own_values =
+                run.extra && (made_its_version || job.runs.last().is_some_and(is_alike));
+        }
+        // The file's latest run is what `apply --wait` reports, and what followers go by.
+        let of_file = job.runs.iter().rfind(|it| !it.is_apart).filter(|_| run.is_apart);
+        let may_go = |it: &&BatchRun| !it.is_open() && Some(*it) != of_file;
+        let dropped = job.runs.iter().find(|it| job.runs.len() >= MAX_RUNS && may_go(it));
         let kept = job.runs.iter().filter(|it| dropped.is_none_or(|dropped| dropped.id != it.id));
         let runs = kept.cloned().chain([run]).collect();
         self.job_mut(id).runs = runs;
@@ -513,6 +572,13 @@ impl Ledger {
         self.ended_runs.insert(id);
     }
 
+    fn skip(&mut self, id: JobId, run: u32, reason: &str) {
+        self.close(id, run, RunState::Skipped, reason);
+        Arc::make_mut(&mut self.job_mut(id).run).skipped = true;
+        let event = Event::new(EventKind::RunSkipped).job(self.jobs[&id].name());
+        self.record(event.because(&*format!("run {run}, since {reason}")));
+    }
+
     /// Also keeps the indexes of followers and of held runs in step.
     fn set_awaited(&mut self, id: JobId, run: u32, awaits: Box<[(JobKey, u32)]>) {
         let Some(listed) = self.run_mut(id, run) else { return };
@@ -526,8 +592,9 @@ impl Ledger {
         }
     }
 
-    /// Starts or skips each of the job's waiting runs whose turn is decided.
+    /// Starts or skips each of the job's waiting runs whose turn is decided, and reviews a version that waits.
     pub(crate) fn review_waits(&mut self, id: JobId) {
+        self.review_waiting_version(id);
         let job = self.jobs[&id].clone();
         for run in job.runs.iter().filter(|run| run.state == RunState::Waiting) {
             let is_pending = |it: &&_| self.state_of_run(it) != Some(RunState::Succeeded);
@@ -537,10 +604,7 @@ impl Ledger {
             let is_released =
                 awaits.is_empty() && (!run.awaits.is_empty() || self.held_runs.contains(&held));
             if let Some(reason) = awaits.iter().find_map(|it| self.dead_end(it)) {
-                self.close(id, run.id, RunState::Skipped, &reason);
-                Arc::make_mut(&mut self.job_mut(id).run).skipped = true;
-                let told = format!("run {}, since {reason}", run.id);
-                self.record(Event::new(EventKind::RunSkipped).job(job.name()).because(&*told));
+                self.skip(id, run.id, &reason);
             } else if run.awaits_cut_tasks || !awaits.is_empty() {
                 self.set_awaited(id, run.id, awaits);
             } else if is_released && self.check_room_for_run(&job, run.tasks).is_err() {

@@ -1,15 +1,23 @@
 //! What is kept of a job after it has ended.
 //!
-//! An ended job stays among the others for ten minutes, and its record for a week. A record is the job
+//! An ended job stays among the others for ten minutes, and its record for a week. A batch job that
+//! succeeded keeps a brief record after that, so that its file is not run again. A record is the job
 //! itself, encoded, with a few of its tasks. Whoever names a job that has only a record *revives* it,
 //! and then treats it like one that has just ended.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tailbound_model::{JobId, JobKey, SecretKey, TaskId, TaskState, Template, UnixMillis};
+use tailbound_model::{
+    JobId, JobKey, JobSpec, RunState, SecretKey, TaskId, TaskState, Template, UnixMillis,
+};
 use tailbound_wire::UserNumber;
 
 use crate::{Conflict, Finished, HostId, Job, Ledger, Steady};
@@ -20,6 +28,8 @@ pub const RECORD_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 pub const MAX_RECORDS: usize = 250_000;
 /// Room for that many with 2 KiB each, ten times the usual.
 const MAX_BYTES: usize = 512 << 20;
+/// Looking for followed records visits every service, so it is done once for this many that make way.
+const RENEWAL: u64 = 4096;
 /// The failed tasks that a record lists with their reasons. It has the indexes of all.
 const FAILURES_LISTED: usize = 16;
 /// The tasks that it lists in all.
@@ -105,6 +115,12 @@ pub(crate) struct Records {
     by_age: OrdMap<u64, (Steady, JobKey)>,
     written: u64,
     bytes: usize,
+    /// Those up to this number are over a week old, and brief.
+    #[serde(default)]
+    aged: u64,
+    /// No service or schedule followed any record up to this number, when that was last looked at.
+    #[serde(default)]
+    renewed: u64,
 }
 
 impl Records {
@@ -156,18 +172,84 @@ impl Records {
         Vec::from_iter(names.cloned()).iter().for_each(|name| self.remove(name));
     }
 
-    pub(crate) fn expire(&mut self, now: Steady) {
-        while let Some((_, (at, name))) = self.by_age.get_min()
-            && (now.since(*at) > RECORD_RETENTION
-                || self.by_name.len() > MAX_RECORDS
-                || self.bytes > MAX_BYTES)
+    fn is_over_limits(&self) -> bool {
+        self.by_name.len() > MAX_RECORDS || self.bytes > MAX_BYTES
+    }
+
+    /// Makes a record the last to make way.
+    fn renew(&mut self, name: &JobKey) {
+        if let Some((number, _)) = self.by_name.get_mut(name)
+            && let Some(entry) = self.by_age.remove(number)
         {
-            self.remove(&name.clone());
+            self.written += 1;
+            *number = self.written;
+            self.by_age.insert(self.written, entry);
         }
     }
 }
 
+impl Record {
+    /// What is kept after a week, if the job's file has succeeded and applying it must not run it again.
+    fn brief(self) -> Option<Self> {
+        let Self { job, user, .. } = self;
+        let runs = job.runs();
+        let last = runs.iter().rfind(|run| !run.is_apart).or(runs.last());
+        let has_succeeded = last.is_some_and(|run| run.state == RunState::Succeeded);
+        (has_succeeded && !job.stopped).then(|| {
+            let run =
+                Arc::new(Run { hosts: Vec::new(), failures: Vec::new(), ..Run::clone(&job.run) });
+            Self { job: Job { good: Vec::new(), run, ..job }, tasks: Vec::new(), user }
+        })
+    }
+}
+
 impl Ledger {
+    pub(crate) fn expire_records(&mut self, now: Steady) {
+        let keeps_successes = self.cluster_version() >= 4;
+        while let Some((&number, (at, name))) =
+            self.records.by_age.range(self.records.aged + 1..).next()
+            && now.since(*at) > RECORD_RETENTION
+        {
+            let name = name.clone();
+            let record = keeps_successes.then(|| self.records.read(name.as_str())).flatten();
+            match record.and_then(Record::brief) {
+                Some(brief) => {
+                    self.records.rewrite(&brief);
+                    self.records.aged = number;
+                }
+                None => self.records.remove(&name),
+            }
+        }
+        let Some(&(oldest, _)) = self.records.by_age.get_min() else { return };
+        let last_to_go = oldest + self.records.by_name.len().saturating_sub(MAX_RECORDS) as u64;
+        if keeps_successes && self.records.is_over_limits() && last_to_go > self.records.renewed {
+            self.records.renewed = last_to_go + RENEWAL;
+            self.renew_followed_records();
+        }
+        while self.records.is_over_limits()
+            && let Some((_, (_, name))) = self.records.by_age.get_min()
+        {
+            self.records.remove(&name.clone());
+        }
+    }
+
+    /// Keeps a flood of other jobs from pushing out a migration's record.
+    fn renew_followed_records(&mut self) {
+        let mut names = Vec::new();
+        for job in self.tended.iter().chain(&self.pending).map(|id| &self.jobs[id]) {
+            let specs = [job.spec()].into_iter().chain(job.waiting().map(|it| &*it.spec));
+            names.extend(specs.flat_map(JobSpec::predecessors));
+        }
+        let mut seen = BTreeSet::new();
+        while let Some(name) = names.pop() {
+            if seen.insert(name.clone()) {
+                let earlier = self.with_job(&name, |job| Vec::from_iter(job.spec().predecessors()));
+                names.extend(earlier.unwrap_or_default());
+                self.records.renew(&name);
+            }
+        }
+    }
+
     /// How many records are kept.
     pub fn record_count(&self) -> usize {
         self.records.by_name.len()
@@ -280,7 +362,7 @@ impl Ledger {
         let Record { mut job, mut tasks, .. } = record;
         job.ended = Some(now);
         if !job.good.is_empty() {
-            let releases = job.good.iter().chain([&job.current]);
+            let releases = job.good.iter().chain([job.file(), &job.current]);
             job.templates = releases.map(|it| (it.revision, it.spec.template.clone())).collect();
         }
         tasks.extend_from_slice(&job.run.failures);

@@ -33,7 +33,7 @@ impl Ledger {
     /// The job's specification, with the routes that it has. A rollback may have left it other ones.
     pub fn spec_in_force(&self, job: &Job) -> JobSpec {
         let expose = if job.stopped { &job.spec().expose } else { self.routes_of(job.name()) };
-        JobSpec { expose: expose.into(), ..job.spec().clone() }
+        JobSpec { expose: expose.into(), ..JobSpec::clone(&job.file().spec) }
     }
 
     /// The jobs that have routes.
@@ -45,12 +45,19 @@ impl Ledger {
         self.routes.of_jobs.iter().flat_map(|(job, routes)| routes.iter().map(move |it| (job, it)))
     }
 
-    /// The routes whose certificate is in this secret.
+    /// The routes that versions which wait will have.
+    fn awaited_routes(&self) -> impl Iterator<Item = (&JobKey, &Route)> {
+        let specs = self.pending.iter().filter_map(|id| Some(&self.jobs[id].waiting()?.spec));
+        specs.flat_map(|spec| spec.expose.iter().map(move |it| (&spec.name, it)))
+    }
+
+    /// The routes whose certificate is in this secret, with those of versions that wait.
     pub fn routes_with<'a>(
         &'a self,
         secret: &'a SecretKey,
     ) -> impl Iterator<Item = (&'a JobKey, &'a Route)> {
         self.all_routes()
+            .chain(self.awaited_routes())
             .filter(|(job, it)| it.tls.as_ref().is_some_and(|name| job.secret(name) == *secret))
     }
 
@@ -92,10 +99,16 @@ impl Ledger {
         for route in &spec.expose {
             let Route { host, tls, .. } = route;
             let first = holders.range((host.clone(), String::new())..).next();
-            if first.is_some_and(|(at, holder)| at.0 == *host && holder.team() != job.team()) {
+            let awaited = || self.awaited_routes().filter(|it| it.0 != job && it.1.host == *host);
+            if first.is_some_and(|(at, holder)| at.0 == *host && holder.team() != job.team())
+                || awaited().any(|(holder, _)| holder.team() != job.team())
+            {
                 return Err(Refusal::InUse(format!("expose: {host} belongs to another team")));
             }
-            if let Some(holder) = holders.get(&key(route)).filter(|holder| *holder != job) {
+            let next_holder = || awaited().find(|it| key(it.1) == key(route)).map(|it| it.0);
+            if let Some(holder) =
+                holders.get(&key(route)).or_else(next_holder).filter(|holder| *holder != job)
+            {
                 return Err(Refusal::InUse(format!(
                     "expose: {route} leads to the job {holder}; take it out of that job first, or choose another path"
                 )));

@@ -24,7 +24,8 @@ pub struct PastRun {
 impl Job {
     /// Whether a submission of `spec` finds the job there. Only `run` repeats a batch job that was stopped.
     pub fn is_kept_by(&self, spec: &JobSpec) -> bool {
-        !self.stopped || self.spec() == spec && spec.shape.is_batch() && self.schedule().is_none()
+        let is_same = self.spec() == spec || *self.file().spec == *spec;
+        !self.stopped || is_same && spec.shape.is_batch() && self.schedule().is_none()
     }
 }
 

@@ -66,13 +66,15 @@ fn keys_bytes(jobs: &[tailbound_model::JobRef]) -> u64 {
 }
 
 impl Job {
-    /// Of its present version, those to roll back to, and those that its tasks still run.
+    /// Of its present version, one that waits, those to roll back to, and those that its tasks still run.
     pub(crate) fn spec_bytes(&self) -> u64 {
-        let releases = std::iter::once(&self.current).chain(&self.good);
+        let releases = std::iter::once(&self.current).chain(&self.good).chain(self.file.as_deref());
+        let waiting =
+            self.waiting().map(|it| placement_bytes(&it.spec) + template_bytes(&it.spec.template));
         let unlisted = self.templates.is_empty().then_some(&self.spec().template);
         let templates =
             self.templates.values().chain(unlisted).map(|template| template_bytes(template));
-        releases.map(|release| placement_bytes(&release.spec)).chain(templates).sum()
+        releases.map(|release| placement_bytes(&release.spec)).chain(templates).chain(waiting).sum()
     }
 }
 

@@ -98,6 +98,7 @@ pub struct Ledger {
     pub(crate) timeline: tailbound_gate::Timeline,
     #[serde(default)]
     pub(crate) latency: crate::latency::Latency,
+    /// Empty from cluster version 4 on.
     #[serde(default)]
     pub(crate) deferred: OrdMap<JobKey, crate::Deferred>,
     /// Oldest first.
@@ -106,6 +107,12 @@ pub struct Ledger {
     /// The fleet seconds in which each gateway has been in service. They end at `u64::MAX` while it is.
     #[serde(default)]
     pub(crate) gateways: OrdMap<HostName, (u64, u64)>,
+    /// Jobs with a version that waits.
+    #[serde(default)]
+    pub(crate) pending: OrdSet<JobId>,
+    /// For each token, the log index of its last failed `apply` whose jobs are not known.
+    #[serde(default)]
+    pub(crate) failed_applies: OrdMap<Arc<str>, u64>,
 }
 
 /// Tasks by state. The last two count from the cluster's start.

@@ -18,6 +18,9 @@ impl Ledger {
 
     pub(crate) fn raise_version(&mut self, version: u32) {
         if version > self.cluster_version() {
+            if self.cluster_version() == 3 {
+                self.number_waiting_versions();
+            }
             self.cluster_version = version;
             self.recount_teams();
             // Every server then snapshots and drops its log, which followed the rules of the last version.
@@ -71,7 +74,10 @@ fn readable_at(version: u32, added: &[Added], mut command: Command) -> Command {
         "`{name}` needs cluster version {needed}, and the cluster stays at version {version} until \
          every server has been upgraded"
     ));
-    Command { changes: vec![Change::Job(JobChange::Refuse { job: None, refusal })], ..command }
+    Command {
+        changes: vec![Change::Job(JobChange::Refuse { job: None, refusal, of_file: false })],
+        ..command
+    }
 }
 
 #[cfg(test)]

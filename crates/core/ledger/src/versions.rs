@@ -10,7 +10,7 @@ use crate::{Cause, FailedVersion, Job, Proof, Release, Rollout};
 /// How many programs' good versions are kept.
 const KEPT: usize = 10;
 /// How many versions its history lists, besides those.
-const LISTED: usize = 20;
+pub(crate) const LISTED: usize = 20;
 
 /// How one version came, and how it fared.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +33,12 @@ pub struct VersionNote {
     pub failure: Option<Arc<str>>,
     /// Whether it was a canary, and was promoted.
     pub promoted: bool,
+    /// How many numbers lie between it and the version that it replaced. Those had not started.
+    #[serde(default)]
+    pub passed_over: u32,
+    /// Whether it had taken over some places for good, when another file cut its rollout short.
+    #[serde(default)]
+    pub has_served: bool,
 }
 
 impl Release {
@@ -92,9 +98,22 @@ impl Job {
         self.notes.last().map(|note| note.cause)
     }
 
+    /// The version that `version` replaced when it started.
+    pub fn version_before(&self, version: u32) -> u32 {
+        let note = self.notes.iter().rfind(|it| it.version == version);
+        version.saturating_sub(1 + note.map_or(0, |it| it.passed_over))
+    }
+
+    /// The versions that have started since `version` did, latest first.
+    pub fn versions_since(&self, version: u32) -> impl Iterator<Item = u32> {
+        let all =
+            std::iter::successors(Some(self.current.version), |it| Some(self.version_before(*it)));
+        all.take_while(move |it| *it > version)
+    }
+
     /// The good versions of other programs than the present one, latest first.
     fn earlier_programs(&self) -> impl Iterator<Item = &Release> {
-        self.ways_back().rev().filter(|it| !it.is_same_program(self.spec()))
+        self.ways_back().rev().filter(|it| !it.is_same_program(&self.file().spec))
     }
 
     /// Why one of its versions failed, if it is known to have.
@@ -108,7 +127,8 @@ impl Job {
     /// That rollback may have failed too.
     pub fn rolled_back_failure(&self) -> Option<(u32, &Release)> {
         let Release { version, revision, spec, .. } = &self.current;
-        let failed = self.failure_of(version - 1).map(|_| version - 1);
+        let failed =
+            Some(self.version_before(*version)).filter(|it| self.failure_of(*it).is_some());
         let failed = failed.filter(|_| self.cause().is_none_or(|it| it == Cause::Rollback));
         let restored = self.notes.last().and_then(|note| note.restores);
         let is_back = |it: &Release| it.spec == *spec || restored == Some(it.version);
@@ -128,7 +148,10 @@ impl Job {
 
     /// The latest version whose program `task` runs.
     pub fn version_of(&self, task: &crate::Task) -> u32 {
-        let mut known = self.good.iter().chain([&self.current]);
+        if let Some(run) = self.run_numbered(task.run).filter(|run| run.is_apart) {
+            return run.version;
+        }
+        let mut known = self.good.iter().chain([self.file()]);
         known.rfind(|it| it.revision == task.revision).map_or(task.revision, |it| it.version)
     }
 

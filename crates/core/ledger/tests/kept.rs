@@ -66,6 +66,7 @@ impl Cluster {
         let parent = self.ledger.job_named(name).map_or(0, |job| job.current.version);
         Declaration {
             unroutable: None,
+            has_waited: false,
             spec,
             parent,
             cpu,
@@ -209,6 +210,28 @@ fn a_million_tasks_of_others_do_not_hide_where_a_task_failed() {
     assert_eq!(crowded_out(&cluster), [(tailbound_model::TaskId(1), HOST)]);
     cluster.skip_to(3610);
     assert_eq!(crowded_out(&cluster), []);
+}
+
+#[test]
+fn a_flood_of_jobs_leaves_a_migrations_record() {
+    let (mut cluster, template) = (Cluster::new(), Arc::new(Template::new(vec!["true".into()])));
+    cluster.accept(Change::Cluster(tailbound_ledger::ClusterChange::Raise(4)));
+    let declare = |it| Change::Job(JobChange::Declare(it));
+    for name in ["migrate", "other"] {
+        let job = cluster.accept(declare(cluster.declaration(name, &template, batch(1)))).job;
+        cluster.run_tasks(job.unwrap(), 1, Ending::Succeeded);
+    }
+    let mut web =
+        cluster.declaration("web", &template, Shape::Service { replicas: 1, max_replicas: 1 });
+    Arc::make_mut(&mut web.spec).after = ["migrate".parse().unwrap()].into();
+    cluster.accept(declare(web));
+    for number in 0..MAX_RECORDS + 1000 {
+        let job = declare(cluster.declaration(&format!("job-{number}"), &template, batch(1)));
+        let changes = vec![job, Change::Job(JobChange::StopJob(cluster.ledger.next_job_id()))];
+        cluster.accept(Command { key: None, by: None, changes });
+        cluster.second += 1;
+    }
+    assert_eq!(["migrate", "other"].map(|it| cluster.ledger.has_only_record(it)), [true, false]);
 }
 
 #[test]

@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use tailbound_ledger::{
-    AccessChange, BatchChange, Cause, Change, Command, Declaration, HostChange, HostId, Job,
-    JobChange, Ledger, NoRoom, Refusal, Release, RequestKey, Rollout, RunTerms, Standing,
-    TeamChange, Transaction, VolumeChange, VolumeOrder,
+    AccessChange, Attempt, BatchChange, Cause, Change, Command, Declaration, HostChange, HostId,
+    Job, JobChange, Ledger, NoRoom, Refusal, Release, RequestKey, RunTerms, Standing, TeamChange,
+    Transaction, VolumeChange, VolumeOrder,
 };
-use tailbound_model::{HostName, JobKey, JobSpec, Millicores, Resources, Shape, TaskId};
+use tailbound_model::{HostName, JobKey, JobSpec, Millicores, Resources, Shape, TaskId, TeamName};
 
 use crate::{
     Planner, Survey,
     capacity::{Start, is_same_program},
     placement::{Opening, Urgency, grant_openings, staff_version},
     reconcile::is_to_be_undone,
+    rollback,
 };
 
 /// A client's write.
@@ -52,6 +53,8 @@ pub enum Request {
     Promote { job: JobKey },
     /// Chooses a task in which to run `command`, and records that.
     Exec { job: JobKey, task: Option<TaskId>, command: String },
+    /// Records that a client's `apply` of these jobs failed. Its token is confined to `team`, if to any.
+    FailedApply { team: Option<TeamName>, attempts: Vec<Attempt> },
 }
 
 impl Request {
@@ -67,6 +70,7 @@ impl Request {
             | Self::ResumeVolumes { .. }
             | Self::Access(_)
             | Self::Team(_)
+            | Self::FailedApply { .. }
             | Self::Refused(_) => None,
         }
     }
@@ -75,6 +79,7 @@ impl Request {
     pub fn owner<'a>(&'a self, ledger: &'a Ledger) -> Option<&'a str> {
         match self {
             Self::Volumes { job, .. } => Some(job.team()),
+            Self::FailedApply { team, .. } => team.as_ref().map(TeamName::as_str),
             Self::Access(change) => ledger.access().owner(change),
             _ => self.job().map(JobKey::team),
         }
@@ -83,7 +88,7 @@ impl Request {
 
 impl Planner {
     /// The command that carries out `request`, or records its refusal. With `if_version`, the job
-    /// must be at that version; 0 stands for a job that is absent or stopped.
+    /// must be at that version, or have it waiting; 0 stands for a job that is absent or stopped.
     pub fn admit(
         &mut self,
         survey: Survey,
@@ -101,7 +106,7 @@ impl Planner {
             return command;
         }
         let job = request.job().and_then(|name| survey.ledger.job_named(name.as_str()));
-        let actual = job.filter(|job| !job.stopped).map_or(0, |job| job.current.version);
+        let actual = request.job().map_or(0, |name| survey.ledger.version_to_match(name));
         let planned = match if_version {
             Some(expected) if expected != actual => {
                 Err(Refusal::VersionMismatch { expected, actual })
@@ -109,12 +114,14 @@ impl Planner {
             _ => self.plan_in_turn(&survey, request, job),
         };
         let unseen = survey.ledger.version().index;
+        let of_file =
+            matches!(request, Request::Submit { .. }) && survey.ledger.cluster_version() >= 4;
         let refuse = |refusal| match (request.job().cloned(), refusal) {
             (Some(job), Refusal::NoRoom(no_room)) => {
-                vec![Change::Job(JobChange::RefuseRoom { job, no_room, unseen })]
+                vec![Change::Job(JobChange::RefuseRoom { job, no_room, unseen, of_file })]
             }
             (Some(job), Refusal::OverQuota(reason)) if survey.ledger.cluster_version() >= 3 => {
-                vec![Change::Job(JobChange::RefuseQuota { job, reason, unseen })]
+                vec![Change::Job(JobChange::RefuseQuota { job, reason, unseen, of_file })]
             }
             (job, refusal) => {
                 // A job's events tell of its file's refusals, and not of mistaken commands or lost races.
@@ -124,7 +131,7 @@ impl Planner {
                         Refusal::VersionMismatch { .. } | Refusal::UnknownTeam(_)
                     );
                 let job = job.filter(|_| is_of_file || refusal.is_for_room());
-                vec![Change::Job(JobChange::Refuse { job, refusal })]
+                vec![Change::Job(JobChange::Refuse { job, refusal, of_file })]
             }
         };
         Command { key, by: None, changes: planned.unwrap_or_else(refuse) }
@@ -140,7 +147,13 @@ impl Planner {
         let named = |name: &JobKey| {
             job.ok_or_else(|| Refusal::UnknownJob(name.clone()))?;
             active.ok_or_else(|| {
-                Refusal::Invalid(format!("{name} is stopped; apply its file to start it again"))
+                Refusal::Invalid(match job.and_then(Job::waiting) {
+                    Some(waiting) => format!(
+                        "{name} has no replicas, and its version {}; to change that version, apply its file",
+                        survey.ledger.explain_waiting(waiting)
+                    ),
+                    None => format!("{name} is stopped; apply its file to start it again"),
+                })
             })
         };
         let host = |name: &HostName| -> Result<HostId, Refusal> {
@@ -152,7 +165,7 @@ impl Planner {
                 let kept = job.filter(|job| job.is_kept_by(spec));
                 let mut changes = self.submit(survey, spec.clone(), kept)?;
                 // A new version that has a schedule starts no run by itself.
-                let changed = kept.filter(|job| has_schedule(spec) && job.current.spec != *spec);
+                let changed = kept.filter(|job| has_schedule(spec) && job.file().spec != *spec);
                 let resumed = changed.filter(|job| survey.ledger.deserves_another_run(job, spec));
                 changes.extend(resumed.map(|job| another_run(job, RunTerms::default())));
                 return Ok(changes);
@@ -171,7 +184,7 @@ impl Planner {
                 )));
             }
             Request::Restart { job } => {
-                return self.new_version(survey, named(job)?.current.spec.clone(), Cause::Restart);
+                return self.new_version(survey, named(job)?.file().spec.clone(), Cause::Restart);
             }
             Request::Rollback { job, to } => return self.roll_back(survey, named(job)?, *to),
             Request::Promote { job } => return self.promote_on_request(survey, named(job)?),
@@ -200,6 +213,9 @@ impl Planner {
                 Change::Access(change.clone())
             }
             Request::Team(change) => Change::Team(change.clone()),
+            Request::FailedApply { attempts, .. } => {
+                Change::Job(JobChange::NoteFailedApply(attempts.clone()))
+            }
             Request::Refused(refusal) => return Err(refusal.clone()),
         };
         Ok(vec![change])
@@ -218,9 +234,9 @@ impl Planner {
                     .into(),
             ));
         }
-        let is_unchanged = active.is_some_and(|job| job.current.spec == *spec);
+        let is_unchanged = active.is_some_and(|job| job.file().spec == *spec);
         let mut changes =
-            if is_unchanged { Vec::new() } else { self.submit(survey, spec.clone(), active)? };
+            if is_unchanged { Vec::new() } else { self.deploy(survey, spec.clone(), active)? };
         if let Some(Change::Job(JobChange::Declare(declaration))) = changes.first_mut() {
             declaration.terms = terms.clone();
         }
@@ -240,13 +256,34 @@ impl Planner {
         }
         // A rollback leaves the routes as they were if another job has one of its own.
         let is_routed = survey.ledger.routes_of(&spec.name) == &spec.expose[..];
-        if let Some(job) = active.filter(|job| job.current.spec == spec && is_routed) {
+        if let Some(job) = active.filter(|job| job.has_only_run(&spec)) {
+            let changes = tailbound_jobfile::summarise_diff(&job.file().spec, &spec).into();
+            let adopt = Change::Batch(BatchChange::Adopt { job: job.id, changes });
+            let mut transaction = Transaction::new(survey.ledger);
+            transaction.push(adopt.clone()).expect("the job has such a run");
+            let ledger = transaction.ledger();
+            let again = ledger.job(job.id).filter(|it| ledger.deserves_another_run(it, &spec));
+            let again = again.map(|job| another_run(job, RunTerms::default()));
+            return Ok([adopt].into_iter().chain(again).collect());
+        }
+        if let Some(job) = active.filter(|job| job.file().spec == spec && is_routed) {
             if survey.ledger.deserves_another_run(job, &spec) {
                 return Ok(vec![another_run(job, RunTerms::default())]);
             }
             return Ok(vec![Change::Job(JobChange::Confirm(job.id))]);
         }
-        if let Some(job) = active.filter(|job| !job.stopped) {
+        self.deploy(survey, spec, active)
+    }
+
+    /// Makes `spec` a new version of `job`.
+    pub(crate) fn deploy(
+        &mut self,
+        survey: &Survey,
+        spec: Arc<JobSpec>,
+        job: Option<&Job>,
+    ) -> Result<Vec<Change>, Refusal> {
+        let active = job.filter(|job| !job.stopped);
+        if let Some(job) = active {
             survey.check_verifiable(job, &spec)?;
             crate::canary::check_possible(job, &spec)?;
             survey.check_chain(job, &spec)?;
@@ -279,7 +316,9 @@ impl Planner {
                 .collect());
         }
         let (spec, ceiling) = scaled(job, &job.current, count);
-        if spec == job.current.spec && count == job.current.replicas {
+        let is_last_word =
+            job.waiting().is_none_or(|it| it.count.unwrap_or(it.spec.shape.count()) == count);
+        if spec == job.current.spec && count == job.current.replicas && is_last_word {
             return Ok(vec![Change::Job(JobChange::Confirm(job.id))]);
         }
         survey.check_count(job, &spec)?;
@@ -292,17 +331,20 @@ impl Planner {
         job: &Job,
         to: Option<u32>,
     ) -> Result<Vec<Change>, Refusal> {
-        let target = rollback_target(job, to).map_err(Refusal::Invalid)?;
+        let target = rollback::target(job, to).map_err(Refusal::Invalid)?;
+        let present = job.file();
         let is_running =
-            target.is_same_program(job.spec()) && !job.current.runs_otherwise_than(target);
-        match is_running {
+            target.is_same_program(&present.spec) && !present.runs_otherwise_than(target);
+        let mut changes = match is_running {
             // A file that only changed the count has nothing else to undo.
-            true if target.spec != job.current.spec && !job.current.scaled => {
+            true if target.spec != present.spec && !present.scaled => {
                 self.new_version(survey, target.spec.clone(), Cause::Rollback)
             }
             true => Ok(vec![Change::Job(JobChange::Confirm(job.id))]),
             false => self.return_to(survey, job, target, count_kept(job, target)),
-        }
+        }?;
+        changes.extend(rollback::guard(survey.ledger, job, target).filter(|_| to.is_none()));
+        Ok(changes)
     }
 
     /// Begins the rollback that a failed version is owed, so that a restart does the same just before it as
@@ -392,13 +434,11 @@ impl Planner {
     ) -> Result<Vec<Change>, NoRoom> {
         let before = survey.ledger.job_named(spec.name.as_str());
         let parent = before.map_or(0, |job| job.current.version);
-        let changes = before.map(|job| tailbound_jobfile::summarise_diff(job.spec(), spec));
+        let earlier = before.filter(|job| job.has_started()).map(|job| &job.file().spec);
+        let changes = earlier.map(|it| tailbound_jobfile::summarise_diff(it, spec));
         let changes: Arc<str> = changes.unwrap_or_default().into();
-        let check = survey.fleet.certificate_check.filter(|_| cause != Cause::Submit);
-        let unroutable = check.filter(|_| survey.ledger.cluster_version() >= 2).and_then(|check| {
-            let now = survey.ledger.stamp().wall;
-            survey.ledger.unusable_certificate(spec, |secret, host| check(secret, host, now))
-        });
+        let is_checked = cause != Cause::Submit && survey.ledger.cluster_version() >= 2;
+        let unroutable = is_checked.then(|| survey.unusable_certificate(spec)).flatten();
         let mut planned = sizes.into_iter().map(|cpu| {
             let (spec, profile, changes) = (spec.clone(), profile.clone(), changes.clone());
             self.staff(
@@ -414,6 +454,7 @@ impl Planner {
                     cause,
                     changes,
                     unroutable: unroutable.clone(),
+                    has_waited: false,
                 },
             )
         });
@@ -481,6 +522,14 @@ impl Planner {
     }
 }
 
+impl Survey<'_> {
+    /// Why a route that the job would gain with `spec` cannot be served now, if one cannot.
+    pub(crate) fn unusable_certificate(&self, spec: &JobSpec) -> Option<String> {
+        let (check, now) = (self.fleet.certificate_check?, self.ledger.stamp().wall);
+        self.ledger.unusable_certificate(spec, |secret, host| check(secret, host, now))
+    }
+}
+
 /// Whether a restart would deploy again what is about to be rolled back. After a failed restart, both
 /// would deploy the same.
 fn has_a_failed_file(survey: &Survey, job: &Job) -> bool {
@@ -528,70 +577,28 @@ pub(crate) fn count_kept(job: &Job, target: &Release) -> u32 {
 
 /// The spec of `release` with `count` replicas, and the change that remembers its `max_replicas` if that hides it.
 fn scaled(job: &Job, release: &Release, count: u32) -> (Arc<JobSpec>, Option<Change>) {
-    let given = match release.spec.shape {
-        Shape::Service { replicas, max_replicas }
-            if max_replicas > replicas || release.spec.keeps_max =>
-        {
+    with_count(job, &release.spec, release.ceiling, count)
+}
+
+/// The same for a `spec` whose `max_replicas` may be hidden already, and is then `ceiling`.
+pub(crate) fn with_count(
+    job: &Job,
+    spec: &JobSpec,
+    ceiling: Option<u32>,
+    count: u32,
+) -> (Arc<JobSpec>, Option<Change>) {
+    let given = match spec.shape {
+        Shape::Service { replicas, max_replicas } if max_replicas > replicas || spec.keeps_max => {
             Some(max_replicas)
         }
-        _ => release.ceiling,
+        _ => ceiling,
     };
     let shape = Shape::Service { replicas: count, max_replicas: given.unwrap_or(0).max(count) };
     let hidden = given.filter(|most| *most <= count);
     let ceiling = hidden
         .map(|max_replicas| Change::Job(JobChange::KeepCeiling { job: job.id, max_replicas }));
-    let keeps_max = release.spec.keeps_max && given == Some(count);
-    (Arc::new(JobSpec { shape, keeps_max, ..JobSpec::clone(&release.spec) }), ceiling)
-}
-
-/// The version that a client's rollback means, or why there is none.
-fn rollback_target(job: &Job, to: Option<u32>) -> Result<&Release, String> {
-    let name = job.name();
-    if let Some(to) = to {
-        let kept = || job.good.iter().chain([&job.current]);
-        return kept().find(|it| it.version == to).ok_or_else(|| {
-            let versions = Vec::from_iter(kept().map(|it| it.version.to_string())).join(", ");
-            format!(
-                "{name} cannot return to version {to}. It keeps the present version and the last good \
-                 one of each earlier program: {versions}"
-            )
-        });
-    }
-    // A script that rolls back whenever a deploy fails must not undo the deploy before it,
-    // whether it comes before the automatic rollback or after it.
-    // A file that replaces no replica gets no automatic rollback, and is a deploy all the same.
-    let is_deploy_over = |it: &&Release| {
-        job.current.runs_otherwise_than(it)
-            || job.cause() == Some(Cause::Submit) && job.current.spec != it.spec
-    };
-    let is_unfinished = job.rollout == Rollout::Failed
-        || job.rollout == Rollout::Rolling && job.cause() == Some(Cause::Submit);
-    let owed = job.stable().filter(|_| is_unfinished).filter(is_deploy_over);
-    let previous = owed.or(job.previous_sound_program());
-    if let Some((failed, restored)) = job.rolled_back_failure() {
-        let further = previous.map_or("There is no earlier good version".into(), |it| {
-            format!("To go further back, run `tailbound rollback {name} --to {}`", it.version)
-        });
-        let fate = if job.rollout == Rollout::Failed { ", and has failed too" } else { "" };
-        return Err(format!(
-            "{name} has been rolled back already: version {failed} failed, and version {} runs the \
-             program of version {} again{fate}. {further}",
-            job.current.version, restored.version
-        ));
-    }
-    // Early releases kept the version that a rollback had left, and no note of why a version came.
-    if let Some(left) =
-        previous.filter(|it| job.notes.is_empty() && it.revision > job.current.revision)
-    {
-        return Err(format!(
-            "{name} went back from version {0} before the upgrade, so that version may be bad. To return \
-             to it anyway, run `tailbound rollback {name} --to {0}`",
-            left.version
-        ));
-    }
-    previous.ok_or_else(|| {
-        format!("{name} has no earlier good version to return to; a scale or a restart makes none")
-    })
+    let keeps_max = spec.keeps_max && given == Some(count);
+    (Arc::new(JobSpec { shape, keeps_max, ..spec.clone() }), ceiling)
 }
 
 fn another_run(job: &Job, terms: RunTerms) -> Change {

@@ -136,6 +136,7 @@ impl<'a> Causes<'a> {
         let mut causes = Self { ledger, of_jobs, of_hosts, harms, kept_from };
         for event in ledger.events_about(&topics, 0, is_wanted) {
             match (event.kind, event.job.clone()) {
+                _ if event.is_of_unstarted_version() => {}
                 (Harm, _) => drop(causes.harms.insert(event.index)),
                 (_, Some(job)) => causes.of_jobs.entry(job).or_default().push(event),
                 (_, None) => causes.of_hosts.push(event),

@@ -34,7 +34,7 @@ impl Request {
     pub fn effort(&self, ledger: &Ledger) -> Effort {
         let present = self.job().and_then(|name| ledger.job_named(name.as_str()));
         let (spec, asked) = match (self, present) {
-            (Self::Submit { spec }, Some(job)) if !job.stopped && job.current.spec == *spec => {
+            (Self::Submit { spec }, Some(job)) if !job.stopped && job.file().spec == *spec => {
                 return Effort::Trivial;
             }
             // What is prepared is checked against the job as it was, which has yet to be revived.

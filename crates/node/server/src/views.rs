@@ -103,7 +103,7 @@ pub fn assessed_summary(survey: &Survey, job: &Job, assessment: &Assessment) -> 
     let hearsay = (job.class() == Class::BestEffort).then(|| Hearsay::about(survey, job));
     api::JobSummary {
         name: job.name().clone(),
-        version: job.current.version.into(),
+        version: if job.has_started() { job.current.version } else { job.latest_version() }.into(),
         class: job.class(),
         batch: job.spec().shape.is_batch(),
         state: match job.state() {
@@ -131,8 +131,9 @@ pub fn assessed_summary(survey: &Survey, job: &Job, assessment: &Assessment) -> 
 }
 
 fn marks(survey: &Survey, job: &Job) -> Vec<api::Mark> {
+    let unstarted = versions::unstarted(survey.ledger, job);
     if job.stopped || job.spec().shape.is_batch() {
-        return Vec::new();
+        return Vec::from_iter(unstarted);
     }
     let api::Rollout { version, state, reason, canary, unproved } = versions::rollout(survey, job);
     let label = match state {
@@ -149,8 +150,7 @@ fn marks(survey: &Survey, job: &Job) -> Vec<api::Mark> {
         _ => None,
     });
     let mark = |(label, reason): (&str, _)| api::Mark { label: label.into(), reason };
-    let deferred = crate::routes::deferred::mark(survey.ledger, job.name());
-    of_version.chain(held).map(mark).chain(deferred).collect()
+    of_version.chain(held).map(mark).chain(unstarted).collect()
 }
 
 pub fn task(ledger: &Ledger, job: &Job, listed: Listed) -> api::Task {

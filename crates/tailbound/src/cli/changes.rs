@@ -27,21 +27,32 @@ pub async fn report(
         say_json(&applied);
     }
     tell(session, job, &applied);
+    // Giving up a version that waits starts nothing.
+    if applied.withdrawn > Some(applied.version) {
+        return Ok(());
+    }
     waiting.then(wait::for_applied(session, job, &applied)).await
 }
 
 /// Says what a change did, and to which cluster.
 pub fn tell(session: &Session, job: &JobRef, applied: &Applied) {
     let version = applied.version;
-    let what = match applied.changed {
-        true if applied.deferred.is_some() => {
-            format!("Accepted {job}, to start after the jobs that it follows")
+    let what = match (applied.changed, applied.withdrawn) {
+        (true, _) if applied.deferred.is_some() => {
+            format!("Accepted {job} version {version}, to start after the jobs that it follows")
         }
-        true => format!("Accepted {job} version {version}{}", run_id(applied)),
-        false => format!("No change: {job} is already at version {version}"),
+        (true, Some(waiting)) if waiting > version && applied.run.is_none() => {
+            format!("Dropped {job} version {waiting}, which had not started")
+        }
+        (true, _) => format!("Accepted {job} version {version}{}", run_id(applied)),
+        (false, _) => format!("No change: {job} is already at version {version}"),
     };
     session.remark(session.receipt(Text::styled(BOLD, what)));
-    if applied.changed && !applied.placements.is_empty() && !session.json {
+    if applied.changed
+        && applied.withdrawn <= Some(version)
+        && !applied.placements.is_empty()
+        && !session.json
+    {
         say(format!("  {}", placements(&applied.placements)));
     }
 }

@@ -18,10 +18,7 @@ pub async fn run(session: &Session, job: &JobRef) -> Outcome {
     Ok(())
 }
 
-fn print(History { versions, job }: History) {
-    if versions.is_empty() {
-        return say(format!("No version has started yet. `tailbound why {job}` gives the reason."));
-    }
+fn print(History { versions, .. }: History) {
     const HEADINGS: &[&str] =
         &["VERSION", "TIME", "BY", "CAUSE", "STATE", "TASKS", "RESTORABLE", "CHANGES"];
     Table::new(HEADINGS, versions.iter().map(version_row)).print();
@@ -36,7 +33,7 @@ fn print(History { versions, job }: History) {
 fn version_row(version: &JobVersion) -> Vec<Text> {
     let style = match version.state {
         VersionState::Current => GOOD,
-        VersionState::Canary | VersionState::Deploying => WARN,
+        VersionState::Canary | VersionState::Deploying | VersionState::Waiting => WARN,
         VersionState::Failed => BAD,
         VersionState::Stopped | VersionState::Superseded | VersionState::Abandoned => DIM,
     };

@@ -6,6 +6,7 @@ mod capacity;
 mod changes;
 mod events;
 pub mod exec;
+pub mod failed_apply;
 mod follow;
 mod forecast;
 mod history;
@@ -140,7 +141,7 @@ pub enum Command {
         #[command(flatten)]
         writing: Writing,
     },
-    /// Deploy the last good version before this one again
+    /// Undo the latest deploy, and return to the last good version
     Rollback {
         /// The service
         job: JobRef,
@@ -212,6 +213,9 @@ pub async fn run(command: Command) -> Outcome {
         }
         Command::Rollback { job, to, waiting, writing } => {
             let session = writing.connect()?;
+            if to.is_none() {
+                failed_apply::report_late(&session).await?;
+            }
             let applied = session.client.rollback(job.as_str(), to).await?;
             changes::report(&session, &job, applied, waiting).await
         }

@@ -8,12 +8,13 @@ use tailbound_client::{
     api::{self, Applied, RunQuery},
 };
 use tailbound_model::{DEFAULT_TEAM, JobKey, JobRef};
+use tokio::signal::unix::{SignalKind, signal};
 
-use super::{Session, Waiting, Writing, advice, changes, wait};
+use super::{Session, Waiting, Writing, advice, changes, failed_apply, wait};
 use crate::{
     failure::{Exit, Failure, Outcome},
     job_set::{self, JobFile, JobSet},
-    terminal::{BOLD, Text, say_json},
+    terminal::{BOLD, Text, lost_output, say_json},
 };
 
 #[derive(Clone, Copy)]
@@ -53,19 +54,69 @@ pub fn print_json<T: Serialize>(
 }
 
 pub async fn run(verb: Verb, set: JobSet, waiting: Waiting, writing: Writing) -> Outcome {
+    let is_apply = matches!(verb, Verb::Apply { .. });
+    let prepared = prepare(verb, &set, &writing).await;
+    if is_apply && prepared.is_err() {
+        let _or_there_is_no_cluster = failed_apply::report_unread().await;
+    }
+    let ((session, jobs), mut done) = (prepared?, Vec::new());
+    let deploy = async {
+        submit(&session, (verb, &writing), (&set, &jobs), &mut done).await?;
+        await_all(&session, waiting, &done).await
+    };
+    if !is_apply {
+        return deploy.await;
+    }
+    // A script may bound the command with `timeout`.
+    let mut terminated = signal(SignalKind::terminate())?;
+    let outcome = tokio::select! {
+        outcome = deploy => outcome,
+        _ = terminated.recv() => Err(Failure::new(Exit::Unknown, "unknown", "it was ended by SIGTERM")),
+    };
+    match outcome.is_ok() && lost_output().is_none() {
+        true => failed_apply::forget(&session),
+        false => failed_apply::report(&session, attempts(&jobs, &done)).await,
+    }
+    outcome
+}
+
+async fn prepare(verb: Verb, set: &JobSet, writing: &Writing) -> Outcome<(Session, Vec<JobFile>)> {
     let jobs = set.read()?;
     check(verb, &jobs)?;
     let session = writing.connect()?;
     let jobs = with_full_names(&session.client, jobs).await?;
-    let (mut done, mut runs, mut failure) = (Vec::new(), BTreeMap::new(), None);
+    Ok((session, jobs))
+}
+
+/// `done` are the first of the `jobs`.
+fn attempts(jobs: &[JobFile], done: &[(&JobFile, Applied)]) -> api::FailedApply {
+    let attempt = |(at, job): (usize, &JobFile)| {
+        let applied = done.get(at).map(|(_, applied)| applied);
+        api::AttemptedJob {
+            name: job.name.clone(),
+            version: applied.and_then(|it| it.version.try_into().ok()),
+            changed: applied.is_some_and(|it| it.changed && it.withdrawn <= Some(it.version)),
+        }
+    };
+    api::FailedApply { jobs: jobs.iter().enumerate().map(attempt).collect() }
+}
+
+/// Sends the jobs in turn, until one is not accepted.
+async fn submit<'a>(
+    session: &Session,
+    (verb, writing): (Verb, &Writing),
+    (set, jobs): (&JobSet, &'a [JobFile]),
+    done: &mut Vec<(&'a JobFile, Applied)>,
+) -> Outcome {
+    let (mut runs, mut failure) = (BTreeMap::new(), None);
     let key = writing.key_or_new();
-    for job in &jobs {
+    for job in jobs {
         // Each write has a key of its own, and the command's key stands for them all.
         let own_key = if set.is_several() { format!("{key} {}", job.name) } else { key.clone() };
         let client = writing.keyed(&session.client, own_key).in_team(job.name.team());
         match send(&client, verb, job, set.has_variables(), &runs).await {
             Ok(applied) => {
-                tell(&session, verb, &job.name, &applied);
+                tell(session, verb, &job.name, &applied);
                 runs.extend(applied.run.map(|run| (job.spec.name.clone(), run)));
                 done.push((job, applied));
             }
@@ -78,13 +129,13 @@ pub async fn run(verb: Verb, set: JobSet, waiting: Waiting, writing: Writing) ->
             break;
         }
     }
-    let failure = failure.map(|error| with_the_rest(error.into(), &jobs[done.len()..], &set));
+    let failure = failure.map(|error| with_the_rest(error.into(), &jobs[done.len()..], set));
     if session.json {
-        print_json(&set, &done, failure.as_ref());
+        print_json(set, done, failure.as_ref());
     }
     failure.map_or(Ok(()), Err)?;
-    advice::give(&session.client, &done).await;
-    await_all(&session, waiting, &done).await
+    advice::give(&session.client, done).await;
+    Ok(())
 }
 
 /// Gives the token's team to the jobs that name none, if their order can depend on that.

@@ -47,7 +47,8 @@ async fn wait_reports_a_failed_or_skipped_run_though_a_changed_file_has_succeede
     monday.exits(4);
     tuesday.exits(0);
     assert_eq!(codes, [Some(4); 2]);
-    assert_eq!(tailbound("history extract --json").json()["versions"][1]["state"], "failed");
+    let extract = tailbound("status extract --json").json();
+    assert_eq!((&extract["version"], &extract["runs"][0]["state"]), (&1.into(), &"failed".into()));
 }
 
 #[tokio::test(flavor = "multi_thread")]

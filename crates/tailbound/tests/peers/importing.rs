@@ -86,8 +86,8 @@ async fn a_compose_application_starts_in_order_and_a_failed_migration_holds_its_
 
     // This migration fails, once it is told to go on.
     import(2, "blpop go 0 && exit 7");
-    tailbound("apply 2").exits(0).says("Accepted web, to start after");
-    tailbound("status web").exits(0).says("its new version waits for run 2 of migrate");
+    tailbound("apply 2").exits(0).says("Accepted web version 2, to start after");
+    tailbound("status web").exits(0).says("its version 2 waits for run 2 of migrate");
     let push = format!("exec db -- redis-cli -p {port} -a {PASSWORD} lpush go 1");
     tailbound(&push).exits(0);
     common::eventually("the version to be dropped", async || {
@@ -99,6 +99,6 @@ async fn a_compose_application_starts_in_order_and_a_failed_migration_holds_its_
     // The data is in the volume, so it outlives the container.
     tailbound("restart db").exits(0);
     import(3, "incr schema");
-    tailbound("apply 3 --wait").exits(0).says("web version 2 is rolled out");
+    tailbound("apply 3 --wait").exits(0).says("web version 3 is rolled out");
     logs_with(&cluster, "web", "release 3 sees schema 2").await;
 }

@@ -80,6 +80,14 @@ impl Client {
         self.write(Method::POST, &["jobs", job, "rollback"], |request| request.query(&query)).await
     }
 
+    /// Tells the servers that a deploy failed, so that a rollback after it undoes no earlier one.
+    pub async fn note_failed_apply(
+        &self,
+        failed: &tailbound_api::FailedApply,
+    ) -> Result<Committed, Error> {
+        self.write(Method::POST, &["failed-applies"], |request| request.json(failed)).await
+    }
+
     /// Lets a service's canary replace the old version.
     pub async fn promote(&self, job: &str) -> Result<Applied, Error> {
         self.post(&["jobs", job, "promote"]).await

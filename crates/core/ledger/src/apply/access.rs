@@ -23,6 +23,7 @@ impl Ledger {
                 job.previous_template().filter(|_| self.is_prolonged(job) || self.is_on_trial(job));
             // A job that has finished goes back only at a client's request.
             let earlier = match job.ended {
+                None if job.stopped && job.is_idle() => return Ok(()),
                 None => [job.stable(), job.previous_sound_program(), before_watch],
                 Some(_) if job.stopped || !self.access.secrets.contains_key(name) => return Ok(()),
                 Some(_) => [job.previous_sound_program(), None, None],
@@ -64,12 +65,16 @@ impl Ledger {
         let jobs = self.jobs.values().filter(|job| {
             job.ended.is_none()
                 && job.name().team() == name.team()
-                && job.templates.values().any(|it| uses(it))
+                && (job.templates.values().any(|it| uses(it)) || job.waiting().is_some())
         });
         let (users, earlier_users): (Vec<_>, Vec<_>) = jobs.cloned().partition(|job| {
-            let mut releases =
-                [&job.current].into_iter().chain(job.stable()).chain(job.previous_program());
-            releases.any(|it| uses(&it.spec.template))
+            let mut releases = [&job.current, job.file()]
+                .into_iter()
+                .chain(job.stable())
+                .chain(job.previous_program());
+            // A stopped job may be here only for its version that waits.
+            releases.any(|it| uses(&it.spec.template)) && !(job.stopped && job.is_idle())
+                || job.waiting().is_some_and(|it| uses(&it.spec.template))
                 || self.tasks_of(job).any(|(task, _)| uses(&job.templates[&task.revision]))
                 || job.revisions_to_run().any(|revision| uses(&job.templates[&revision]))
         });
@@ -78,8 +83,10 @@ impl Ledger {
         }
         if let AccessChange::SetSecret(_, value) = change {
             for user in &users {
-                let fits =
-                    self.access.check_size(user.name(), &user.spec().template, Some((name, value)));
+                let specs = [user.spec(), &user.file().spec].into_iter();
+                let fits = specs.chain(user.waiting().map(|it| &*it.spec)).try_for_each(|it| {
+                    self.access.check_size(user.name(), &it.template, Some((name, value)))
+                });
                 let refuse =
                     |excess| format!("job {} has other secrets too: {excess}", user.name());
                 fits.map_err(|excess| Refusal::Invalid(refuse(excess)))?;

@@ -209,15 +209,21 @@ impl Ledger {
     /// Brings the indexes over jobs up to date with one job.
     pub(crate) fn index_job(&mut self, id: JobId) {
         self.release_repeat(id);
+        if self.jobs[&id].schedule().is_some() && self.jobs[&id].is_idle() {
+            self.put_file_back(id);
+        }
         self.recount_held(id);
         let job = &self.jobs[&id];
         if job.is_idle() && job.run_cut_short {
             return self.start_run(id, crate::pipeline::Occasion::Repeat, &Default::default());
         }
         let tended = !job.stopped && (!job.spec().shape.is_batch() || job.schedule().is_some());
-        let ended = !tended && job.is_idle();
+        let pending = job.waiting().is_some();
+        let ended = !tended && !pending && job.is_idle();
         let (waiting, was_ended) = (job.startable() > 0, job.ended.is_some());
-        for (index, member) in [(&mut self.tended, tended), (&mut self.waiting, waiting)] {
+        for (index, member) in
+            [(&mut self.tended, tended), (&mut self.waiting, waiting), (&mut self.pending, pending)]
+        {
             // Checked first, because even an idle write copies a path of the shared tree.
             match (index.contains(&id), member) {
                 (false, true) => drop(index.insert(id)),

@@ -37,17 +37,18 @@ impl Job {
         let kept = match declaration.cause {
             Cause::Restart => None,
             Cause::Submit | Cause::Scale => {
-                std::iter::once(&self.current).chain(self.stable()).find(runs_the_same)
+                let present = Some(&self.current).filter(|_| self.has_started());
+                present.into_iter().chain(self.stable()).find(runs_the_same)
             }
             Cause::Rollback => self.good.iter().rfind(runs_the_same),
         };
-        kept.map_or(self.current.version + 1, |release| release.revision)
+        kept.map_or(self.number_for(declaration), |release| release.revision)
     }
 }
 
 /// The version that `declaration` makes of the job as it was `before`.
 fn release_of(before: Option<&Job>, declaration: &Declaration) -> Release {
-    let Declaration { spec, parent, cpu, replicas, profile, cause, .. } = declaration;
+    let Declaration { spec, cpu, replicas, profile, cause, .. } = declaration;
     let revision = before.map_or(1, |job| job.revision_for(declaration));
     let running = before.filter(|job| !job.stopped);
     let is_tested = running.is_some_and(|job| {
@@ -59,7 +60,7 @@ fn release_of(before: Option<&Job>, declaration: &Declaration) -> Release {
     let target = target.and_then(|job| job.good_version_of(spec)).filter(has_its_count);
     let current = running.map(|job| &job.current).filter(has_its_count);
     Release {
-        version: parent + 1,
+        version: before.map_or(1, |job| job.number_for(declaration)),
         revision,
         spec: spec.clone(),
         cpu: *cpu,
@@ -70,6 +71,7 @@ fn release_of(before: Option<&Job>, declaration: &Declaration) -> Release {
         ran_badly: false,
         watch: None,
         is_left: false,
+        is_of_a_run: false,
         scaled: *cause == Cause::Scale
             || *cause != Cause::Submit && current.is_some_and(|it| it.scaled),
     }
@@ -151,15 +153,30 @@ impl Ledger {
             return Err(Conflict::Job.into());
         }
         self.check_limits(declaration, before)?;
+        let is_running = |job: &&Job| job.spec().shape.is_batch() && !job.stopped;
+        if let Some(job) = before.filter(is_running).filter(|_| self.has_own_values(declaration)) {
+            let id = job.id;
+            self.run_with_values(id, declaration);
+            return Ok(id);
+        }
         // A route that has gone to another job since must not hold up a rollback.
         let unrouted = match self.check_routes(spec) {
             Err(refusal) if *cause == Cause::Submit => return Err(refusal.into()),
             checked => checked.err().map(|it| it.to_string()).or(declaration.unroutable.clone()),
         };
+        if let Some(id) = before.map(|job| job.id) {
+            self.put_file_back(id);
+        }
+        Ok(self.start_version(declaration, unrouted))
+    }
+
+    /// Declares a version that has passed its checks. `unrouted` says why its routes stay as they are.
+    fn start_version(&mut self, declaration: &Declaration, unrouted: Option<String>) -> JobId {
+        let Declaration { spec, parent, cause, .. } = declaration;
+        let before = self.job_named(spec.name.as_str());
         let with_volumes =
             before.filter(|job| job.has_volumes() && matches!(cause, Cause::Submit | Cause::Scale));
         let lowered_from = with_volumes.map_or(0, |job| job.spec().shape.count());
-        let bytes_before = before.map_or(0, Job::spec_bytes);
 
         let is_scheduled = matches!(spec.shape, Shape::Batch { schedule: Some(_), .. });
         let going = before.filter(|job| !job.stopped && job.spec().shape.is_batch());
@@ -173,7 +190,13 @@ impl Ledger {
         release.watch = self.watch_for(before, &release, *cause);
         let restored = before.filter(|_| *cause == Cause::Rollback);
         let restores = restored.and_then(|job| job.good_version_of(spec)).map(|it| it.version);
-        let id = self.take_release(before.map(|job| job.id), release, declaration);
+        release.is_of_a_run = self.has_own_values(declaration) && !is_scheduled;
+        let (before, version) = (before.map(|job| job.id), release.version);
+        if let Some(id) = before {
+            self.pass_waiting_version(id, declaration, &mut release);
+        }
+        let bytes_before = before.map_or(0, |id| self.jobs[&id].spec_bytes());
+        let id = self.take_release(before, release, declaration);
         let (index, stamp, by) = (self.version.index, self.stamp, self.events.by.clone());
         let job = self.job_mut(id);
         job.templates.insert(job.current.revision, spec.template.clone());
@@ -187,7 +210,7 @@ impl Ledger {
             Cause::Submit | Cause::Scale | Cause::Restart => Rollout::Rolling,
         };
         job.add_note(VersionNote {
-            version: parent + 1,
+            version,
             time: stamp.wall,
             by,
             cause: *cause,
@@ -196,6 +219,8 @@ impl Ledger {
             rollout: job.rollout,
             failure: None,
             promoted: false,
+            passed_over: version - parent - 1,
+            has_served: false,
         });
         let stage = if job.canary.is_some() { ", as a canary" } else { "" };
         if unrouted.is_some() && self.cluster_version() >= 3 {
@@ -204,7 +229,7 @@ impl Ledger {
         self.note_replica_count(id, lowered_from);
         self.recount_spec_bytes(id, bytes_before);
         self.forget_versions_without_secrets(id);
-        let mut reason = format!("version {}{}{stage}", parent + 1, origin(*cause, restores));
+        let mut reason = format!("version {version}{}{stage}", origin(*cause, restores));
         match unrouted {
             Some(cause) => reason += &format!("; its routes stay as they were ({cause})"),
             None => self.set_routes(&spec.name, &spec.expose),
@@ -222,7 +247,7 @@ impl Ledger {
         self.list_profiled(id, true);
         self.index_job(id);
         self.recount_claim(id);
-        Ok(id)
+        id
     }
 
     /// The routes of `spec` were held back. No scale, restart or return to it may install them later.
@@ -259,11 +284,11 @@ impl Ledger {
         self.recount_claim(id);
     }
 
-    fn recount_spec_bytes(&mut self, id: JobId, before: u64) {
+    pub(crate) fn recount_spec_bytes(&mut self, id: JobId, before: u64) {
         self.spec_bytes = self.spec_bytes - before + self.jobs[&id].spec_bytes();
     }
 
-    fn create(&mut self, current: Release) -> JobId {
+    pub(crate) fn create(&mut self, current: Release) -> JobId {
         self.hold_user(&current.spec.name, !current.spec.template.volumes.is_empty());
         self.records.remove(&current.spec.name);
         self.last_job += 1;
@@ -294,6 +319,10 @@ impl Ledger {
             shared_limit: None,
             last_runs: None,
             hearing: None,
+            waits: Arc::default(),
+            lasted: None,
+            file: None,
+            failed_apply: None,
             forecast: None,
             lengths: Lengths::default(),
             templates: BTreeMap::new(),
@@ -325,12 +354,18 @@ impl Ledger {
         if cluster_version >= 2 {
             self.job_mut(id).keep_as_good(before, cluster_version);
         }
+        self.keep_templates_in_use(id);
+        id
+    }
+
+    /// Forgets the templates that none of a batch job's tasks, runs or kept versions has.
+    pub(crate) fn keep_templates_in_use(&mut self, id: JobId) {
         let job = &self.jobs[&id];
+        let kept = job.good.iter().chain(job.file.as_deref());
         let in_use =
             self.tasks_of(job).map(|(task, _)| task.revision).chain(job.revisions_to_run());
-        let in_use = BTreeSet::from_iter(in_use.chain(job.good.iter().map(|it| it.revision)));
+        let in_use = BTreeSet::from_iter(in_use.chain(kept.map(|it| it.revision)));
         self.job_mut(id).templates.retain(|revision, _| in_use.contains(revision));
-        id
     }
 
     /// Makes `release` the job's present version. Outdated replicas run on until the planner has
@@ -373,6 +408,9 @@ impl Ledger {
             self.hand_down_crashes(&job);
             self.note_way_back(&job, &release);
         }
+        if !good && cause == Cause::Submit && self.has_taken_places(&job) {
+            self.job_mut(id).edit_note(|note| note.has_served = true);
+        }
         self.prolong_watch(&job, &release);
         if to_batch {
             self.end_course(id);
@@ -396,7 +434,10 @@ impl Ledger {
             let is_sound = |it: &Release| !job.ran_badly(it.version);
             let has_run_well = job.good_version_of(&before.spec).is_some_and(is_sound);
             if !(ran_badly && has_run_well && cluster_version >= 3) {
-                job.keep_as_good(Release { ran_badly, ..before }, cluster_version);
+                job.keep_as_good(
+                    Release { ran_badly, is_of_a_run: false, ..before },
+                    cluster_version,
+                );
             }
         } else if cause == Cause::Rollback {
             job.note_rollback(&earlier, cluster_version);
@@ -411,11 +452,22 @@ impl Ledger {
         // Each good version's template is among them, so that its bytes are counted.
         in_use.extend(job.good.iter().map(|it| it.revision));
         job.templates.retain(|revision, _| in_use.contains(revision));
+        job.lasted.take_if(|_| job.stopped);
         job.hearing.take_if(|_| !is_same || job.stopped);
         job.lengths = Lengths::default();
         (job.stopped, job.blocked, job.succeeded, job.failed) = (false, None, 0, 0);
         job.run = Arc::default();
         id
+    }
+
+    /// Whether the rollout under way has given a place to a replica that has passed its checks.
+    fn has_taken_places(&self, job: &Job) -> bool {
+        let is_proven = |(task, _): (&Task, _)| job.is_current(task) && self.track(task).proven;
+        self.cluster_version() >= 4
+            && (job.rollout, job.stopped) == (Rollout::Rolling, false)
+            && job.canary.is_none()
+            && job.stable().is_some_and(|it| !it.is_same_program(job.spec()))
+            && self.tasks_of(job).any(is_proven)
     }
 
     /// Whether the present version of `job` becomes its last good one, as `next` follows it.

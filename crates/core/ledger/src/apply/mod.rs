@@ -78,7 +78,7 @@ impl Ledger {
         self.keys.expire(now);
         self.credentials.expire(now);
         self.expire_history();
-        self.records.expire(now);
+        self.expire_records(now);
         while let Some(&(at, id)) = self.ended.front()
             && now.since(at) > FINISHED_RETENTION
         {
@@ -125,6 +125,7 @@ impl Ledger {
             && !matches!(refusal, Refusal::UnknownTeam(_))
         {
             self.record_refusal(job, refusal);
+            self.note_failed_apply_of(job);
         }
         self.events.by = None;
         self.release_held_runs();
@@ -198,7 +199,15 @@ impl Ledger {
         Ok(receipt)
     }
 
-    pub(crate) fn refuse(&mut self, job: Option<&JobKey>, refusal: Refusal) -> Rejection {
+    pub(crate) fn refuse(
+        &mut self,
+        job: Option<&JobKey>,
+        refusal: Refusal,
+        of_file: bool,
+    ) -> Rejection {
+        if let Some(job) = job.filter(|_| of_file) {
+            self.note_failed_apply_of(job);
+        }
         if let Some(job) = job.filter(|_| self.cluster_version() >= 3 || refusal.is_for_room()) {
             self.record_refusal(job, &refusal);
         }

@@ -134,11 +134,14 @@ impl Ledger {
         if !job.spec().shape.is_batch() {
             return Err(Conflict::Job.into());
         }
-        self.check_room_for_run(job, job.current.replicas).and(self.check_open_runs(job))?;
+        self.check_room_for_run(job, job.file().replicas).and(self.check_open_runs(job))?;
+        self.check_file_alongside(job)?;
         // A job that had ended did not keep its secrets from being removed.
-        self.access.check_secrets(job.name(), &job.spec().template)?;
+        self.access.check_secrets(job.name(), &job.file().spec.template)?;
         // A `run` of a changed file that has itself cut a run short is the repeat.
-        if terms.alongside || !self.is_just_declared(job) {
+        let is_the_repeat = !terms.alongside && self.is_just_declared(job);
+        self.put_file_back(id);
+        if !is_the_repeat {
             self.open_repeat(id);
         }
         if scheduled {

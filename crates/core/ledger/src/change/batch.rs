@@ -25,12 +25,15 @@ pub enum BatchChange {
     StandBy { job: JobId, hosts: Vec<HostId> },
     /// Asks a host to give the job's standbys back to the queue.
     Recall { job: JobId, host: HostId },
+    /// Makes what the job's latest run was asked for with its file, which has these `changes`.
+    Adopt { job: JobId, changes: std::sync::Arc<str> },
 }
 
 impl BatchChange {
     pub(super) fn names(&self) -> Named {
         match self {
             Self::Run { job, .. }
+            | Self::Adopt { job, .. }
             | Self::Dispatch { job, .. }
             | Self::StandBy { job, .. }
             | Self::Recall { job, .. } => (Some(*job), [None; 2]),
@@ -49,8 +52,12 @@ impl BatchChange {
             Self::Run { job, scheduled, terms } => {
                 ledger.run(*job, *scheduled, terms)?;
                 (receipt.job, receipt.run) = (Some(*job), ledger.jobs[job].run_of_version());
+                receipt.unchanged = false;
             }
             Self::Dispatch { job, hosts } => ledger.dispatch(*job, hosts)?,
+            Self::Adopt { job, changes } => {
+                (receipt.job, receipt.unchanged) = (Some(*job), !ledger.adopt_run(*job, changes)?);
+            }
             Self::Teach(lesson) => ledger.take_lesson(lesson),
             Self::StandBy { job, hosts } => ledger.stand_by(*job, hosts)?,
             Self::Recall { job, host } => ledger.recall_standby(*job, ledger.known_host(*host)?.id),

@@ -19,11 +19,22 @@ pub enum JobChange {
     Declare(Declaration),
     /// Changes nothing, and answers with the job's present version and placements.
     Confirm(JobId),
-    /// Records that a client's request was refused.
-    Refuse { job: Option<JobKey>, refusal: Refusal },
+    /// Records that a client's request was refused, and with `of_file`, that it was an `apply`.
+    Refuse {
+        job: Option<JobKey>,
+        refusal: Refusal,
+        #[serde(default)]
+        of_file: bool,
+    },
     /// Refuses `job` for want of room, and conflicts if an entry from index `unseen` on has freed
     /// room for a replica: the refusal might then be untrue at its place in the log.
-    RefuseRoom { job: JobKey, no_room: Box<NoRoom>, unseen: u64 },
+    RefuseRoom {
+        job: JobKey,
+        no_room: Box<NoRoom>,
+        unseen: u64,
+        #[serde(default)]
+        of_file: bool,
+    },
     /// Stops all of a job's tasks and empties its queue.
     StopJob(JobId),
     /// Puts back an ended job of which only the record is left, so that other changes can name it.
@@ -52,11 +63,23 @@ pub enum JobChange {
     Exec { job: JobId, task: Option<TaskId>, command: String },
     /// Refuses `job` for its team's quota, and conflicts if an entry from index `unseen` on may have
     /// lowered what the team holds.
-    RefuseQuota { job: JobKey, reason: String, unseen: u64 },
+    RefuseQuota {
+        job: JobKey,
+        reason: String,
+        unseen: u64,
+        #[serde(default)]
+        of_file: bool,
+    },
     /// Keeps, holds up or drops a service's version that waits for the jobs in its `after`.
     Deferral(crate::DeferralChange),
     /// Gives a service with `every_host` one place for each host that suits it now.
     FollowHosts(JobId),
+    /// Records that the replicas of `version`, which have no `ready` check, have lasted, or why not.
+    NoteLives { job: JobId, version: u32, failure: Option<String> },
+    /// Records that a client's `apply` of these jobs failed. With none, it could not read its files.
+    NoteFailedApply(Vec<crate::Attempt>),
+    /// Gives the `refusal` if this client could not read an `apply`'s files, from log index `since` on.
+    UnlessApplyFailed { since: u64, refusal: String },
 }
 
 impl JobChange {
@@ -69,6 +92,7 @@ impl JobChange {
             | Self::NoteScaling { job, .. }
             | Self::Block { job, .. }
             | Self::Exec { job, .. }
+            | Self::NoteLives { job, .. }
             | Self::Promote { job, .. }
             | Self::KeepCeiling { job, .. }
             | Self::Learn { job, .. } => (Some(*job), [None; 2]),
@@ -81,6 +105,8 @@ impl JobChange {
             | Self::Refuse { .. }
             | Self::Revive(_)
             | Self::Deferral(_)
+            | Self::NoteFailedApply(_)
+            | Self::UnlessApplyFailed { .. }
             | Self::RefuseRoom { .. }
             | Self::RefuseQuota { .. }
             | Self::Expect(_) => (None, [None; 2]),
@@ -101,20 +127,20 @@ impl JobChange {
                 receipt.index = ledger.job(*id).ok_or(Conflict::Job)?.declared_index;
                 (receipt.job, receipt.unchanged) = (Some(*id), true);
             }
-            Self::Refuse { job, refusal } => {
-                return Err(ledger.refuse(job.as_ref(), refusal.clone()));
+            Self::Refuse { job, refusal, of_file } => {
+                return Err(ledger.refuse(job.as_ref(), refusal.clone(), *of_file));
             }
             Self::RefuseRoom { no_room, unseen, .. } if ledger.has_freed(no_room.size, *unseen) => {
                 return Err(Conflict::Premise.into());
             }
-            Self::RefuseRoom { job, no_room, .. } => {
-                return Err(ledger.refuse(Some(job), Refusal::NoRoom(no_room.clone())));
+            Self::RefuseRoom { job, no_room, of_file, .. } => {
+                return Err(ledger.refuse(Some(job), Refusal::NoRoom(no_room.clone()), *of_file));
             }
             Self::RefuseQuota { job, unseen, .. } if ledger.has_relieved(job.team(), *unseen) => {
                 return Err(Conflict::Premise.into());
             }
-            Self::RefuseQuota { job, reason, .. } => {
-                return Err(ledger.refuse(Some(job), Refusal::OverQuota(reason.clone())));
+            Self::RefuseQuota { job, reason, of_file, .. } => {
+                return Err(ledger.refuse(Some(job), Refusal::OverQuota(reason.clone()), *of_file));
             }
             Self::StopJob(job) => {
                 receipt.unchanged = !ledger.stop_job(*job)?;
@@ -153,6 +179,13 @@ impl JobChange {
             }
             Self::Deferral(change) => change.apply(ledger, receipt)?,
             Self::FollowHosts(job) => ledger.follow_hosts(*job)?,
+            Self::NoteLives { job, version, failure } => {
+                ledger.note_lives(*job, *version, failure.as_deref())?
+            }
+            Self::NoteFailedApply(attempts) => ledger.note_failed_apply(attempts),
+            Self::UnlessApplyFailed { since, refusal } => {
+                ledger.check_no_failed_apply(*since, refusal)?
+            }
             Self::Expect(foreseen) if foreseen.holds(ledger) => {}
             Self::Expect(_) => return Err(Conflict::Premise.into()),
         }
@@ -214,6 +247,9 @@ pub struct Declaration {
     /// Why a rollback leaves the routes as they are, for a cause that the ledger cannot see.
     #[serde(default)]
     pub unroutable: Option<String>,
+    /// Whether it starts the version that waits, which a `scale` may have changed.
+    #[serde(default)]
+    pub has_waited: bool,
 }
 
 /// Why a job gets a new version.

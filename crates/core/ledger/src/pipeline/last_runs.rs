@@ -26,7 +26,8 @@ impl Ledger {
     pub(super) fn note_end_of_run(&mut self, id: JobId, run: u32) {
         let (job, now) = (&self.jobs[&id], Some(self.stamp.wall));
         let counts = job.schedule().is_some() && self.cluster_version() >= 3;
-        let run = job.run_numbered(run).filter(|run| counts && !run.has_own_values);
+        let run =
+            job.run_numbered(run).filter(|run| counts && !run.has_own_values && !run.is_apart);
         let last = match run.map(|run| run.state) {
             Some(RunState::Succeeded) => LastRuns { succeeded: now, ..job.last_runs() },
             Some(RunState::Failed | RunState::Skipped) => {

@@ -5,20 +5,17 @@ use tailbound_model::{JobId, JobKey, JobSpec, RunState};
 use super::{BatchRun, RunTerms};
 use crate::{Job, Ledger};
 
-impl Job {
-    /// Whether `run` had values that the job will not have once `spec` is applied. It was then for
-    /// another day, so it neither calls for a run of `spec` nor stands for one.
-    fn is_backfill(&self, run: &BatchRun, spec: &JobSpec) -> bool {
-        if self.spec() == spec {
-            return run.has_own_values && run.version != self.current.version;
-        }
-        let puts_back = self.good_version_of(spec).is_some_and(|it| it.version < run.version);
-        run.has_own_values || run.has_variables && puts_back
+impl BatchRun {
+    /// Whether it was for another day, so that it neither calls for a run of the file nor stands for one.
+    fn is_backfill(&self) -> bool {
+        self.is_apart || self.has_own_values
     }
+}
 
-    /// Its other runs, latest first.
-    fn own_runs(&self, spec: &JobSpec) -> impl Iterator<Item = &BatchRun> {
-        self.runs.iter().rev().filter(|run| !self.is_backfill(run, spec))
+impl Job {
+    /// The runs of its file, latest first.
+    fn own_runs(&self) -> impl Iterator<Item = &BatchRun> {
+        self.runs.iter().rev().filter(|run| !run.is_backfill())
     }
 }
 
@@ -28,7 +25,7 @@ impl Ledger {
     pub fn deserves_another_run(&self, job: &Job, spec: &JobSpec) -> bool {
         let is_resting = job.spec().shape.is_batch() && !job.stopped && job.is_idle();
         is_resting
-            && job.own_runs(spec).next().is_some_and(|last| match last.state {
+            && job.own_runs().next().is_some_and(|last| match last.state {
                 RunState::Skipped => self.may_catch_up(job, spec, last),
                 RunState::Failed => self.mends_a_failure(job, spec, last),
                 _ => false,
@@ -37,8 +34,7 @@ impl Ledger {
 
     fn may_catch_up(&self, job: &Job, spec: &JobSpec, skipped: &BatchRun) -> bool {
         let will_do = |run: &(JobKey, u32)| {
-            let is_backfill =
-                |it: &Job| it.run_numbered(run.1).is_some_and(|run| it.is_backfill(run, it.spec()));
+            let is_backfill = |it: &Job| it.run_numbered(run.1).is_some_and(BatchRun::is_backfill);
             self.dead_end(run).is_none()
                 && self.with_job(&run.0, is_backfill) != Some(true)
                 && skipped.follows.get(&run.0).is_none_or(|it| run.1 >= *it)
@@ -49,9 +45,9 @@ impl Ledger {
     }
 
     fn mends_a_failure(&self, job: &Job, spec: &JobSpec, failed: &BatchRun) -> bool {
-        let is_changed = job.spec() != spec
+        let is_changed = *job.file().spec != *spec
             && job.good_version_of(spec).is_none_or(|it| it.version < failed.version);
-        let tries = job.own_runs(spec).take_while(|run| run.state != RunState::Succeeded);
+        let tries = job.own_runs().take_while(|run| run.state != RunState::Succeeded);
         let first_try = tries.last().unwrap_or(failed).id;
         let was_skipped = |other: &Job| {
             other.runs.last().is_some_and(|run| {

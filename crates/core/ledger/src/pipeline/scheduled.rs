@@ -78,7 +78,8 @@ impl Ledger {
                 for (name, awaited) in &mut run.awaits {
                     let tied = |job: &Job| {
                         let tied = job.last_repeat(*cut.follows.get(name)?);
-                        job.state_of_run(tied).map(|_| tied)
+                        job.state_of_run(tied).filter(|_| self.version_to_follow(job).is_none())?;
+                        Some(tied)
                     };
                     *awaited = self.with_job(name, tied).flatten().unwrap_or(*awaited);
                 }

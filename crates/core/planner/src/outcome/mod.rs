@@ -5,7 +5,7 @@ mod versions;
 
 use std::collections::BTreeSet;
 
-use tailbound_ledger::{BatchRun, Host, HostId, Job, Ledger, Rollout, Standing};
+use tailbound_ledger::{BatchRun, Host, HostId, Job, Ledger, Rollout, Standing, WaitState};
 use tailbound_model::{TaskState, grouped};
 
 use crate::Survey;
@@ -42,9 +42,9 @@ impl Awaited {
     pub fn of_version(job: &Job, version: u32) -> Self {
         let runs = job.runs();
         let mut spells = runs.chunk_by(|_, next| next.overlaps);
-        let spell = spells.rfind(|runs| runs.iter().any(|run| run.version == version));
+        let spell = spells.rfind(|runs| runs.iter().any(|run| run.is_of(version)));
         let spell = spell.unwrap_or_default();
-        match Vec::from_iter(spell.iter().filter(|run| run.version == version))[..] {
+        match Vec::from_iter(spell.iter().filter(|run| run.is_of(version)))[..] {
             [] => Self::Version(version),
             [only] if spell.len() > 1 => Self::Run(only.id),
             [.., last] => Self::Overlapping(last.id),
@@ -59,6 +59,15 @@ impl Awaited {
 
     /// The job's latest work. After an automatic rollback, that is the version that it undid, unless it has failed too.
     pub fn latest(job: &Job) -> Self {
+        let is_wanted = |state: &_| !matches!(state, WaitState::Withdrawn(_)) || !job.has_started();
+        if let Some(unstarted) = job.unstarted().filter(|it| is_wanted(&it.state)) {
+            return Self::Version(unstarted.version);
+        }
+        if let Some(run) =
+            job.runs().last().filter(|it| it.is_apart && it.version == job.current.version)
+        {
+            return Self::Overlapping(run.id);
+        }
         let undone = job
             .undone_version()
             .filter(|_| !job.spec().shape.is_batch() && job.rollout != Rollout::Failed);
@@ -72,11 +81,30 @@ impl Awaited {
 impl<'a> Survey<'a> {
     /// What has come of `awaited`. `progress` gives the job's present counts in words.
     pub fn outcome(&self, job: &'a Job, awaited: Awaited, progress: &str) -> Fate {
+        if let Awaited::Version(number) = awaited
+            && let Some(waited) = job.waited(number)
+        {
+            let subject = format!("{} version {}", job.name(), waited.version);
+            match &waited.state {
+                WaitState::Waiting(it) => {
+                    return Fate::Going(format!("{subject} {}", self.ledger.explain_waiting(it)));
+                }
+                WaitState::Dropped(reason) | WaitState::Withdrawn(reason) => {
+                    return Fate::Failed(format!("{subject} was not started: {reason}"));
+                }
+                WaitState::Started if waited.version != number => {
+                    return self.outcome(job, Awaited::Version(waited.version), progress);
+                }
+                WaitState::Started => {}
+            }
+        }
         match awaited {
             Awaited::Version(version) if version != job.current.version => {
                 versions::earlier(self, job, version, progress)
             }
-            Awaited::Version(_) if job.spec().shape.is_batch() => runs::by_counters(job, progress),
+            Awaited::Version(_) if job.spec().shape.is_batch() => {
+                runs::without_a_run(job, progress)
+            }
             Awaited::Version(_) => versions::present(self, job, progress),
             Awaited::Run(id) => runs::alone(self.ledger, job, id, progress),
             Awaited::Overlapping(id) => runs::overlapping(self.ledger, job, id, progress),
@@ -85,8 +113,8 @@ impl<'a> Survey<'a> {
     }
 
     fn outcome_of_stop(&self, job: &Job) -> Fate {
-        let (name, version) = (job.name(), job.current.version);
-        if !job.stopped {
+        let (name, version) = (job.name(), job.latest_version());
+        if !job.stopped || job.waiting().is_some() {
             return Fate::Failed(format!("{name} was submitted again, as version {version}"));
         }
         if !job.is_idle() {

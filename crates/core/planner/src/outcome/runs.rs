@@ -63,8 +63,20 @@ fn together(ledger: &Ledger, job: &Job, runs: &[BatchRun], progress: &str) -> Fa
     }
 }
 
+/// The outcome of a version whose file has no listed run.
+pub(super) fn without_a_run(job: &Job, progress: &str) -> Fate {
+    let is_apart =
+        job.runs().last().is_some_and(|it| it.is_apart && it.version == job.current.version);
+    match job.schedule() {
+        Some(_) if is_apart && !job.stopped => {
+            Fate::Done(format!("{} waits for its next run", job.name()))
+        }
+        _ => by_counters(job, progress),
+    }
+}
+
 /// The outcome of all that the job has done since it was last idle.
-pub(super) fn by_counters(job: &Job, progress: &str) -> Fate {
+fn by_counters(job: &Job, progress: &str) -> Fate {
     let name = job.name();
     match job.state() {
         JobState::Stopping | JobState::Stopped => Fate::Failed(format!("{name} was stopped")),

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use tailbound_ledger::{Cause, Job, Rollout, Standing};
 
-use super::{Fate, because, trouble};
+use super::{Awaited, Fate, because, trouble};
 use crate::{CanaryState, Survey, measured::Replica};
 
 fn failure(job: &Job, version: u32) -> Option<Fate> {
     let reason = job.failure_of(version)?;
-    let obstacle = job.blocked.as_ref().filter(|_| job.current.version <= version + 1);
+    let obstacle =
+        job.blocked.as_ref().filter(|_| job.version_before(job.current.version) <= version);
     let obstacle = obstacle.map(|it| format!("; {it}")).unwrap_or_default();
     let name = job.name();
     Some(Fate::Failed(format!("{name} version {version} was not rolled out: {reason}{obstacle}")))
@@ -20,13 +21,16 @@ pub(super) fn earlier<'a>(survey: &Survey<'a>, job: &'a Job, version: u32, progr
     if let Some(failure) = failure(job, version) {
         return failure;
     }
-    let (name, next) = (job.name(), version + 1);
+    let (name, next) = (job.name(), job.versions_since(version).last().unwrap_or(version + 1));
     let note = |version| job.notes.iter().find(|it| it.version == version);
     let came_by = |version, cause| note(version).is_some_and(|it| it.cause == cause);
     let replaced = format!("version {next} of {name} has replaced version {version}");
-    if note(version).is_some_and(|it| it.rollout != Rollout::Complete)
-        || came_by(next, Cause::Rollback)
-    {
+    let is_unfinished = note(version).is_some_and(|it| it.rollout != Rollout::Complete);
+    // A scale or a restart goes on with the rollout that it finds.
+    if is_unfinished && (came_by(next, Cause::Scale) || came_by(next, Cause::Restart)) {
+        return survey.outcome(job, Awaited::Version(next), progress);
+    }
+    if is_unfinished || came_by(next, Cause::Rollback) {
         return Fate::Failed(format!("{replaced}; see `tailbound why {name}`"));
     }
     // A revision is named after its first version, and has one template.
@@ -38,7 +42,7 @@ pub(super) fn earlier<'a>(survey: &Survey<'a>, job: &'a Job, version: u32, progr
         ));
     }
     // Without a check its replicas are the evidence, and only a scale keeps them.
-    match (next..=job.current.version).all(|it| came_by(it, Cause::Scale)) {
+    match job.versions_since(version).all(|it| came_by(it, Cause::Scale)) {
         true => present(survey, job, progress),
         false => Fate::Unknown(format!(
             "{replaced}, and it is no longer known how that version's tasks did"

@@ -88,7 +88,7 @@ impl Planner {
     /// or so. Returns the jobs that needed something, in the order in which they should get it.
     pub fn reconcile(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono) -> Vec<JobId> {
         self.agenda.follow(&Survey { ledger: draft.ledger(), fleet, now });
-        let mut needy = self.review_deferred(draft, fleet, now);
+        let mut needy = self.review_waits(draft, fleet, now);
         for is_short in [true, false] {
             let mut cost = 0;
             while cost < TASKS_PER_CALL {
@@ -122,9 +122,12 @@ impl Planner {
     }
 
     fn attend(&mut self, draft: &mut Draft, fleet: &Fleet, now: Mono, id: JobId) -> (usize, Pace) {
+        if self.release(draft, fleet, now, id) {
+            return (1, Pace::Active);
+        }
         let survey = Survey { ledger: draft.ledger(), fleet, now };
         let Some(job) = survey.ledger.tended_from(id).next().filter(|job| job.id == id) else {
-            return (self.release(draft, fleet, now, id).into(), Pace::Resting);
+            return (0, Pace::Resting);
         };
         let mut transaction = Transaction::new(survey.ledger);
         let pace = if job.spec().shape.is_batch() {

@@ -118,3 +118,18 @@ fn batch_work_is_named_unless_its_host_acquits_it() {
         assert_eq!(text.contains("best-effort job zip"), blame == Blame::Batch, "{text}");
     }
 }
+
+#[test]
+fn a_version_that_has_not_started_is_no_cause() {
+    for is_dropped in [false, true] {
+        let (blame, text) = after(|world| {
+            world.accept("migrate slow; tasks = 1");
+            world.accept(&format!("web v2; {WEB}; after = ['migrate']"));
+            if is_dropped {
+                world.run(5);
+                world.request(Request::Stop { job: "migrate".parse().unwrap() });
+            }
+        });
+        assert!(blame == Blame::NoneFound && !text.contains("waits for run"), "{text}");
+    }
+}

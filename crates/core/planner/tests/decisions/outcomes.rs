@@ -358,7 +358,7 @@ fn a_stop_remembers_any_task_that_was_given_up_for_as_long_as_its_host_stays_los
 
 #[test]
 fn a_versions_outcome_leaves_out_an_overlapping_run_of_another() {
-    let mut world = world();
+    let mut world = crate::pipelines::world_at(3);
     for program in ["monday", "ok"] {
         run(&mut world, &format!("a {program}; tasks = 1; retries = 0"), &[]);
     }
@@ -367,6 +367,20 @@ fn a_versions_outcome_leaves_out_an_overlapping_run_of_another() {
     let of = |version| fate(&world, "a", Awaited::of_version(world.job("a"), version));
     assert_fate(of(1), Failed, "1 failed");
     assert_fate(of(2), Done, "1 of 1 succeeded");
+    assert_fate(fate(&world, "a", Awaited::latest(world.job("a"))), Failed, "1 failed");
+}
+
+#[test]
+fn a_versions_outcome_leaves_out_an_overlapping_run_with_values_of_its_own() {
+    let mut world = world();
+    world.accept("a ok; tasks = 1; retries = 0");
+    run(&mut world, "a bad; tasks = 1; retries = 0", &[]);
+    world.run(3);
+    assert_fate(
+        fate(&world, "a", Awaited::of_version(world.job("a"), 1)),
+        Done,
+        "1 of 1 succeeded",
+    );
     assert_fate(fate(&world, "a", Awaited::latest(world.job("a"))), Failed, "1 failed");
 }
 

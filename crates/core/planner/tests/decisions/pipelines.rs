@@ -10,7 +10,12 @@ use tailbound_planner::Request;
 use crate::world::{IDLE, Program, World, submit};
 
 pub fn world() -> World {
-    let mut world = World::new(1, 8.0);
+    world_at(tailbound_model::cluster_version::LATEST)
+}
+
+/// Before cluster version 4, a run with other values made a version.
+pub fn world_at(cluster_version: u32) -> World {
+    let mut world = World::at_version(cluster_version, 1, 8.0);
     world.programs.insert("ok", Program { exit: Some(true), ..IDLE });
     world.programs.insert("bad", Program { exit: Some(false), ..IDLE });
     world
@@ -295,11 +300,12 @@ fn applying_a_scheduled_pipeline_resumes_it_once_the_failure_is_mended() {
 
 #[test]
 fn a_rollback_returns_to_the_last_sound_version_among_runs_that_overlapped() {
-    let mut world = world();
+    let mut world = world_at(3);
     for program in ["slow", "ok", "bad", "bad; env.V = 2"] {
         run(&mut world, &format!("a {program}; tasks = 1; retries = 0"), &[]);
     }
     end(&mut world, "slow", true);
+    world.raise(4);
     world.request(Request::Rollback { job: "a".parse().unwrap(), to: None });
     assert_eq!(world.job("a").spec().template.command, ["ok"]);
     world.run(3);
@@ -308,7 +314,7 @@ fn a_rollback_returns_to_the_last_sound_version_among_runs_that_overlapped() {
 
 #[test]
 fn the_failure_of_an_overlapping_run_outlasts_the_list_of_runs() {
-    let mut world = world();
+    let mut world = world_at(3);
     let file = |program| format!("a {program}; tasks = 1; retries = 0");
     for program in ["ok", "slow", "ok; env.V = 2"] {
         run(&mut world, &file(program), &[]);
@@ -437,8 +443,8 @@ fn failed_versions_do_not_push_out_the_sound_one() {
 }
 
 #[test]
-fn reverting_a_change_that_failed_in_a_run_by_hand_resumes_unless_values_were_set() {
-    for (alongside, resumed) in [(false, Some(3)), (true, None)] {
+fn reverting_a_change_that_failed_in_a_run_by_hand_resumes_the_pipeline() {
+    for alongside in [false, true] {
         let mut world = daily_pipeline("ok", "ok");
         next_day(&mut world);
         for file in [daily("a", "bad"), daily("b", "ok")] {
@@ -449,7 +455,7 @@ fn reverting_a_change_that_failed_in_a_run_by_hand_resumes_unless_values_were_se
         }
         world.run(6);
         assert_eq!(states(&world, "b"), [Succeeded, Skipped]);
-        assert_eq!(["a", "b"].map(|job| world.accept(&daily(job, "ok")).run), [resumed; 2]);
+        assert_eq!(["a", "b"].map(|job| world.accept(&daily(job, "ok")).run), [Some(3); 2]);
     }
 }
 

@@ -8,9 +8,9 @@ use axum::{
     http::StatusCode,
 };
 use serde::{Serialize, Serializer};
-use tailbound_api::{Applied, Committed, RollbackQuery, RunQuery, Scale};
+use tailbound_api::{Applied, Committed, FailedApply, RollbackQuery, RunQuery, Scale};
 use tailbound_jobfile::limits::MAX_REPLICAS;
-use tailbound_ledger::{Receipt, RunTerms};
+use tailbound_ledger::{Attempt, Receipt, RunTerms};
 use tailbound_model::{JobKey, JobRef, JobSpec};
 use tailbound_planner::Request;
 
@@ -67,6 +67,7 @@ fn applied(receipt: Receipt) -> Json<Applied> {
         changed: !receipt.unchanged,
         run: receipt.run,
         deferred: receipt.deferred,
+        withdrawn: receipt.withdrawn.map(Into::into),
         placements: receipt.placements.into_iter().map(views::placement).collect(),
     })
 }
@@ -122,6 +123,19 @@ pub async fn roll_back(
     Query(RollbackQuery { to }): Query<RollbackQuery>,
 ) -> ApiResult<Json<Applied>> {
     write.commit(Request::Rollback { job, to }, to).await.map(applied)
+}
+
+pub async fn note_failed_apply(
+    write: Write,
+    Input(failed): Input<FailedApply>,
+) -> ApiResult<Json<Committed>> {
+    let scope = &write.cleared.scope;
+    let attempts = failed.jobs.iter().map(|it| {
+        Ok(Attempt { job: scope.resolve(&it.name)?, version: it.version, changed: it.changed })
+    });
+    let attempts = attempts.collect::<ApiResult<_>>()?;
+    let request = Request::FailedApply { team: scope.own().cloned(), attempts };
+    write.simply(request, failed).await
 }
 
 pub async fn promote(write: Write, Name(job): Name<JobKey>) -> ApiResult<Json<Applied>> {

@@ -29,25 +29,17 @@ pub async fn list(
     let size = paging::size("limit", query.limit)?;
     let after: Option<JobKey> = paging::after(query.page.as_deref())?;
     json_aside(move || {
+        let ledger = super::with_waiting_versions(ledger);
         let (after, all) = (after.as_ref().map_or("", JobKey::as_str), query.all == Some(true));
         let recorded = ledger.recorded_after(after, |name| scope.shows(name.team()));
         let recorded: Vec<_> = recorded.take(if all { size + 1 } else { 0 }).collect();
         let kept = ledger.jobs_after(after).filter(|job| scope.shows(job.name().team()));
-        let kept = kept.filter(|job| !job.stopped || all).take(size + 1);
-        let jobs = kept.chain(&recorded).map(|job| (job.spec(), Some(job)));
-        let waiting = ledger.waiting_versions().map(|(_, spec)| (&**spec, None));
-        let waiting =
-            waiting.filter(|(it, _)| it.name.as_str() > after && scope.shows(it.name.team()));
-        let mut jobs: Vec<_> = jobs.chain(waiting).collect();
-        jobs.sort_by(|a, b| a.0.name.cmp(&b.0.name));
-        jobs.dedup_by(|a, b| a.0.name == b.0.name);
-        let (jobs, next) = paging::cut(jobs.into_iter(), size, |(spec, _)| spec.name.clone());
+        let kept = kept.filter(|job| !job.stopped || job.waiting().is_some() || all);
+        let mut jobs: Vec<_> = kept.take(size + 1).chain(&recorded).collect();
+        jobs.sort_by_key(|job| job.name());
+        let (jobs, next) = paging::cut(jobs.into_iter(), size, |job| job.name().clone());
         let jobs = replica.measurements.survey(&ledger, |survey| {
-            let summary = |(spec, job)| match job {
-                Some(job) => views::job_summary(&survey, job),
-                None => super::deferred::summary(&ledger, spec),
-            };
-            one_by_one(jobs).map(summary).collect()
+            one_by_one(jobs).map(|job| views::job_summary(&survey, job)).collect()
         });
         Ok(JobList { jobs, next })
     })
@@ -70,43 +62,20 @@ pub async fn read(
     let after = TaskId(paging::after(query.page.as_deref())?.unwrap_or(0));
     aside(move || {
         let ledger = with_record(ledger, &name);
-        if let Some(spec) = super::deferred::first(&ledger, &name) {
-            let body = Job {
-                summary: super::deferred::summary(&ledger, spec),
-                promise_reason: None,
-                unheard: false,
-                measured: None,
-                refusal: None,
-                promotion: None,
-                notes: Vec::new(),
-                waits_for: Vec::new(),
-                calls: Vec::new(),
-                spec: tailbound_jobfile::to_json(spec),
-                rollout: None,
-                ended: None,
-                runs: Vec::new(),
-                earlier_runs: Vec::new(),
-                failed_indexes: Default::default(),
-                hosts: Vec::new(),
-                tasks: Vec::new(),
-                next: None,
-            };
-            return Ok(([(header::ETAG, "\"0\"")], Json(body)).into_response());
-        }
         let job = find_job(&ledger, &name)?;
         let first = job.run.first_task.filter(|_| query.current_run == Some(true));
         let after = first.map_or(after, |first| after.max(TaskId(first.0 - 1)));
         let tasks = ledger.list_tasks(job, after, size + 1).into_iter();
         let tasks = tasks.map(|task| views::task(&ledger, job, task));
         let (tasks, next) = paging::cut(tasks, size, |task| task.id);
-        let to_match = if job.stopped { 0 } else { job.current.version };
-        let etag = [(header::ETAG, format!("\"{to_match}\""))];
+        let etag = [(header::ETAG, format!("\"{}\"", ledger.version_to_match(&name)))];
         let (summary, promise_reason, notes, rollout) =
             replica.measurements.survey(&ledger, |survey| {
                 let assessment = survey.assess(job);
                 let notes = notes(&survey, job);
                 let summary = views::assessed_summary(&survey, job, &assessment);
-                let rollout = (!summary.batch).then(|| super::versions::rollout(&survey, job));
+                let rollout = (!summary.batch && job.has_started())
+                    .then(|| super::versions::rollout(&survey, job));
                 (summary, assessment.state.map(|_| assessment.reason), notes, rollout)
             });
         let recent = figures::recent(&replica, Some(job.id));
@@ -123,7 +92,7 @@ pub async fn read(
             calls: replica
                 .measurements
                 .survey(&ledger, |it| super::causes::calls(&it, &scope, job.spec())),
-            spec: tailbound_jobfile::to_json(job.spec()),
+            spec: tailbound_jobfile::to_json(&job.file().spec),
             rollout,
             ended: job.run.ended.map(|at| at.seconds()),
             runs: job.runs().iter().map(|run| views::run(&ledger, run)).collect(),

@@ -7,7 +7,6 @@ mod capacity;
 mod causes;
 mod changes;
 pub mod cluster;
-pub(crate) mod deferred;
 mod discovery;
 mod enrolment;
 mod events;
@@ -106,6 +105,11 @@ fn job_writes() -> Vec<Route> {
             .summary("Return to an earlier good version")
             .query::<api::RollbackQuery>()
             .answer::<api::Applied>(),
+        Route::new("POST /v1/failed-applies", Write(Deployer), changes::note_failed_apply)
+            .for_teams()
+            .summary("Keep a rollback after a failed deploy from undoing an earlier one")
+            .body::<api::FailedApply>()
+            .answer::<api::Committed>(),
         Route::new("POST /v1/jobs/{name}/promote", Write(Deployer), changes::promote)
             .summary("Let a canary replace the old version")
             .answer::<api::Applied>(),
@@ -398,17 +402,14 @@ impl JsonSchema for JobFile {
 
 /// The ledger in which to look for a job that may have ended long ago.
 fn with_record(ledger: Arc<Ledger>, name: &JobKey) -> Arc<Ledger> {
+    let ledger = with_waiting_versions(ledger);
     ledger.revived(name.as_str()).map_or(ledger, Arc::new)
 }
 
-fn find_job<'a>(ledger: &'a Ledger, name: &JobKey) -> ApiResult<&'a Job> {
-    ledger.job_named(name.as_str()).ok_or_else(|| no_such_job(ledger, name))
+fn with_waiting_versions(ledger: Arc<Ledger>) -> Arc<Ledger> {
+    ledger.with_waiting_versions().map_or(ledger, Arc::new)
 }
 
-fn no_such_job(ledger: &Ledger, name: &JobKey) -> crate::http::ApiError {
-    let mut error = crate::http::ApiError::from(Refusal::UnknownJob(name.clone()));
-    if let Some(mark) = deferred::mark(ledger, name) {
-        error.error.message = format!("{name} has not started: {}", mark.reason);
-    }
-    error
+fn find_job<'a>(ledger: &'a Ledger, name: &JobKey) -> ApiResult<&'a Job> {
+    ledger.job_named(name.as_str()).ok_or_else(|| Refusal::UnknownJob(name.clone()).into())
 }

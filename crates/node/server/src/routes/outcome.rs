@@ -8,7 +8,7 @@ use tailbound_ledger::Job;
 use tailbound_model::JobKey;
 use tailbound_planner::{Awaited, Fate, Survey};
 
-use super::{deferred, find_job, jobs::notes, with_record};
+use super::{find_job, jobs::notes, with_record};
 use crate::{
     http::{ApiError, ApiResult, Cleared, Name, Query, json_aside},
     replica::Replica,
@@ -22,34 +22,46 @@ pub async fn read(
     Query(query): Query<OutcomeQuery>,
 ) -> ApiResult<Response> {
     json_aside(move || {
+        let dropped = ledger.dropped_in_version_3(&name).filter(|(index, _)| {
+            query.deferred == Some(*index)
+                || query.stop == Some(true) && ledger.job_named(name.as_str()).is_none()
+        });
+        if let Some((_, reason)) = dropped {
+            let state = query.deferred.map_or(OutcomeState::Succeeded, |_| OutcomeState::Failed);
+            let message = format!("the new version of {name} was not started: {reason}");
+            return Ok(unnumbered(state, message, query));
+        }
+        let is_numbered = ledger.numbers_waiting_versions();
         let ledger = with_record(ledger, &name);
-        let mut query = query;
-        let is_bare = (query.version, query.run, query.stop) == (None, None, None);
-        let waiting = ledger.deferred(&name).filter(|it| is_bare && it.spec().is_some());
-        if let Some(index) = query.deferred.or(waiting.map(|it| it.index)) {
-            match deferred::version(&ledger, &name, index) {
-                Ok(version) => query.version = Some(version.into()),
-                Err(outcome) => return Ok(outcome),
-            }
-        }
-        if query.stop == Some(true)
-            && ledger.job_named(name.as_str()).is_none()
-            && let Some(Err(never)) =
-                ledger.deferred(&name).map(|it| deferred::version(&ledger, &name, it.index))
-            && never.state == OutcomeState::Failed
-        {
-            return Ok(JobOutcome {
-                state: OutcomeState::Succeeded,
-                stop: Some(true),
-                deferred: None,
-                ..never
-            });
-        }
         let job = find_job(&ledger, &name)?;
-        let awaited = awaited(job, query)?;
-        Ok(replica.measurements.survey(&ledger, |survey| answer(&survey, job, awaited)))
+        let version =
+            match query.deferred.map(|index| job.waits().iter().rfind(|it| it.index == index)) {
+                Some(Some(waited)) => Some(waited.version.into()),
+                Some(None) => {
+                    let message = format!("{name} has been applied again since");
+                    return Ok(unnumbered(OutcomeState::Unknown, message, query));
+                }
+                None => query.version,
+            };
+        let awaited = awaited(job, OutcomeQuery { version, ..query })?;
+        let answer = replica.measurements.survey(&ledger, |survey| answer(&survey, job, awaited));
+        // Until the cluster's version is raised, another version may yet take that number.
+        Ok(
+            match job
+                .unstarted()
+                .filter(|it| !is_numbered && awaited == Awaited::Version(it.version))
+            {
+                Some(it) => JobOutcome { version: None, deferred: Some(it.index), ..answer },
+                None => answer,
+            },
+        )
     })
     .await
+}
+
+fn unnumbered(state: OutcomeState, message: String, query: OutcomeQuery) -> JobOutcome {
+    let OutcomeQuery { stop, deferred, .. } = query;
+    JobOutcome { state, message, version: None, run: None, overlapping: None, stop, deferred }
 }
 
 fn awaited(job: &Job, query: OutcomeQuery) -> ApiResult<Awaited> {
@@ -59,7 +71,7 @@ fn awaited(job: &Job, query: OutcomeQuery) -> ApiResult<Awaited> {
         (None, None, false) => Ok(Awaited::latest(job)),
         (None, None, true) => Ok(Awaited::Stop),
         (Some(version), None, false) => match u32::try_from(version) {
-            Ok(it) if (1..=job.current.version).contains(&it) => Ok(Awaited::of_version(job, it)),
+            Ok(it) if (1..=job.latest_version()).contains(&it) => Ok(Awaited::of_version(job, it)),
             _ => Err(ApiError::invalid("version", format!("{name} has no version {version}"))),
         },
         (None, Some(id), false)

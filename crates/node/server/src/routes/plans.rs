@@ -83,7 +83,7 @@ fn rehearse(
     let in_force = present.map(|job| before.spec_in_force(job));
     let diff = tailbound_jobfile::diff(in_force.as_ref(), &spec).into_iter();
     let mut plan = Plan {
-        version: present.filter(|job| !job.stopped).map_or(0, |job| job.current.version.into()),
+        version: before.version_to_match(&spec.name).into(),
         diff: diff.map(|it| FieldChange { field: it.field, from: it.old, to: it.new }).collect(),
         placements: Vec::new(),
         displaced: Vec::new(),

@@ -1,10 +1,10 @@
 //! `GET /v1/jobs/NAME/history`, and how the newest version's rollout stands.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use axum::{Extension, response::Response};
 use tailbound_api::{self as api, JobVersion, VersionCause, VersionState};
-use tailbound_ledger::{Cause, EventKind, Job, Ledger, Rollout, Served};
+use tailbound_ledger::{Cause, EventKind, Job, Ledger, Rollout, Served, WaitState, Waited};
 use tailbound_model::JobKey;
 use tailbound_planner::{CanaryStanding, Fate, Survey};
 
@@ -17,10 +17,7 @@ pub async fn history(
 ) -> ApiResult<Response> {
     json_aside(move || {
         let ledger = with_record(ledger, &name);
-        let versions = match super::deferred::first(&ledger, &name) {
-            Some(_) => Vec::new(),
-            None => versions(&ledger, find_job(&ledger, &name)?),
-        };
+        let versions = versions(&ledger, find_job(&ledger, &name)?);
         Ok(api::History { versions, job: name })
     })
     .await
@@ -33,7 +30,47 @@ fn versions(ledger: &Ledger, job: &Job) -> Vec<JobVersion> {
     for (task, _) in ledger.tasks_of(job) {
         *tasks.entry(job.version_of(task)).or_default() += 1;
     }
-    tasks.into_iter().rev().map(|(number, tasks)| version(ledger, job, number, tasks)).collect()
+    tasks.remove(&0);
+    let started = tasks.into_iter().map(|(number, tasks)| version(ledger, job, number, tasks));
+    let mut all = Vec::from_iter(started.chain(job.waits().iter().filter_map(never_started)));
+    all.sort_by_key(|it| Reverse(it.version));
+    all
+}
+
+fn never_started(waited: &Waited) -> Option<JobVersion> {
+    let (state, reason) = match &waited.state {
+        WaitState::Started => return None,
+        WaitState::Waiting(_) => (VersionState::Waiting, None),
+        WaitState::Withdrawn(_) => (VersionState::Abandoned, None),
+        WaitState::Dropped(reason) => {
+            (VersionState::Failed, Some(format!("it was not started: {reason}")))
+        }
+    };
+    Some(JobVersion {
+        version: waited.version.into(),
+        time: Some(waited.time.seconds()),
+        token: waited.by.as_deref().and_then(|by| by.rsplit('/').next()).map(Into::into),
+        cause: Some(VersionCause::Apply),
+        restores: None,
+        changes: waited.changes.to_string(),
+        state,
+        reason,
+        tasks: 0,
+        restorable: false,
+    })
+}
+
+/// Says so if the job's newest version waits, or was dropped.
+pub fn unstarted(ledger: &Ledger, job: &Job) -> Option<api::Mark> {
+    let Waited { version, state, .. } = job.unstarted()?;
+    let (label, text) = match state {
+        WaitState::Waiting(waiting) => ("waiting", ledger.explain_waiting(waiting)),
+        WaitState::Dropped(reason) | WaitState::Withdrawn(reason) => {
+            ("not started", format!("was dropped: {reason}"))
+        }
+        WaitState::Started => return None,
+    };
+    Some(api::Mark { label: label.into(), reason: format!("its version {version} {text}") })
 }
 
 fn version(ledger: &Ledger, job: &Job, number: u32, tasks: u32) -> JobVersion {

@@ -50,7 +50,7 @@ pub fn standing_refusal(ledger: &Ledger, job: &Job) -> Option<Event> {
     };
     // Every read of a job asks this, so it must not open the blocks of other jobs' refusals.
     let refusal = last(EventKind::Refused, Topic::Refusal(name), 0)
-        .filter(|refusal| refusal.index > job.declared_index)?;
+        .filter(|refusal| refusal.index > job.latest_index())?;
     let stop = last(EventKind::JobStopped, Topic::Job(name), refusal.sequence);
     stop.is_none().then(|| views::event(refusal))
 }
@@ -59,7 +59,9 @@ pub fn standing_refusal(ledger: &Ledger, job: &Job) -> Option<Event> {
 pub fn of_present_version(ledger: &Ledger, job: &Job, kinds: &[EventKind]) -> Option<Event> {
     let name = job.name().as_str();
     let is_wanted = |event: &EventRef| event.job == Some(name) && kinds.contains(&event.kind);
-    let last = ledger.events_about(&[Topic::Job(name)], 0, is_wanted).next_back();
+    let last = ledger
+        .events_about(&[Topic::Job(name)], 0, is_wanted)
+        .rfind(|event| !event.is_of_unstarted_version());
     last.filter(|event| event.index >= job.declared_index).map(views::event)
 }
 

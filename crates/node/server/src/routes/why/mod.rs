@@ -67,13 +67,16 @@ fn why(survey: &Survey, recent: &Excerpt, name: JobKey, only: Option<&HostName>)
             let refusal = history::standing_refusal(survey.ledger, job).and_then(|it| it.reason);
             let refusal =
                 refusal.map(|reason| format!(". Its latest change was refused: {reason}"));
-            findings::summary(survey, job) + &refusal.unwrap_or_default()
+            let waiting = super::versions::unstarted(survey.ledger, job).map(|it| it.reason);
+            let summary = match waiting {
+                Some(waiting) if job.stopped => format!("{name} has not started: {waiting}"),
+                Some(waiting) => format!("{}; {waiting}", findings::summary(survey, job)),
+                None => findings::summary(survey, job),
+            };
+            summary + &refusal.unwrap_or_default()
         }
         (None, Some(reason)) => format!("{name} was refused: {reason}"),
-        (None, None) if super::deferred::mark(survey.ledger, &name).is_some() => {
-            super::no_such_job(survey.ledger, &name).error.message
-        }
-        (None, None) => return Err(super::no_such_job(survey.ledger, &name)),
+        (None, None) => return Err(Refusal::UnknownJob(name).into()),
     };
     let mut findings = job.map(|job| findings::of(survey, recent, job, only)).unwrap_or_default();
     findings.extend(job.into_iter().flat_map(|job| callers::findings(survey, recent, job, only)));
