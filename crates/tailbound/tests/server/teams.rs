@@ -42,6 +42,7 @@ fn body_for(operation: &Value, victim: &str) -> String {
     let body = match schema.as_str().and_then(|path| path.rsplit('/').next()) {
         Some("JobFile") => json!({"command": ["x"], "class": "reserved", "memory": "100GiB"}),
         Some("JobFiles") => json!({"jobs": [{"name": MARK, "team": victim, "command": ["x"]}]}),
+        Some("FailedApply") => json!({"jobs": [{"name": format!("{victim}/{MARK}")}]}),
         Some("Scale") => json!({"replicas": 2}),
         Some("NewSecret") => json!({"value": "2"}),
         Some("NewToken") => json!({"name": "spare", "role": "admin", "team": victim}),
