@@ -19,7 +19,7 @@ fn back_off(world: &mut World, task: &Task, restarts: u32) {
     world.commit(Change::Host(HostChange::Report(report)));
 }
 
-/// For `seconds`, each task crashes once it has lived for as long as `life` says, and is back 2 s later.
+/// For `seconds`, each task crashes once it has lived for as long as `life` says, and takes 2 s to restart and 2 s to start.
 /// Returns the most crashes that any had.
 fn live(world: &mut World, seconds: u32, life: impl Fn(&World, &Task) -> Option<u64>) -> u32 {
     all_do(world, TOLD);
@@ -30,7 +30,10 @@ fn live(world: &mut World, seconds: u32, life: impl Fn(&World, &Task) -> Option<
             match task.phase {
                 None => tell(world, task, true, 0),
                 Some(Phase::Backoff { .. }) if age >= 2 => {
-                    tell(world, task, true, task.restarts + 1)
+                    tell(world, task, false, task.restarts + 1)
+                }
+                Some(Phase::Running { ready: false, .. }) if age >= 2 => {
+                    tell(world, task, true, task.restarts)
                 }
                 Some(Phase::Running { .. }) if life(world, task).is_some_and(|it| age >= it) => {
                     *world.supervised.crashes.entry(task.id).or_default() += u8::from(age >= 10);
@@ -60,6 +63,8 @@ fn a_version_that_crashes_after_each_spell_of_work_loses_to_its_control() {
             let more = if life > 100 { life + 100 } else { 3 * life + 60 };
             crashes = crashes.max(live(&mut world, more as u32, lives));
             assert_eq!(programs(&world), vec!["v1"; replicas], "{fields}, {life}");
+            let failure = world.job("web").failure_of(2).unwrap();
+            assert!(failure.contains("has stayed up"), "{fields}, {replicas}, {life}: {failure}");
             assert!(crashes <= 6, "{fields}, {replicas}, {life}: {crashes}");
         }
     }
@@ -81,7 +86,7 @@ fn an_outage_in_which_replicas_exit_one_after_another_fails_no_version() {
 #[test]
 fn a_blip_beside_a_control_is_no_further_crash() {
     let mut world = after_a_lull(BESIDE, &["v2"]);
-    live(&mut world, 28, |_, it| is_new(it).then_some(11));
+    live(&mut world, 32, |_, it| is_new(it).then_some(11));
     live(&mut world, 100, |_, _| None);
     let task = world.tasks("web").remove(0);
     assert_eq!(programs(&world), ["v2", "v1"]);
