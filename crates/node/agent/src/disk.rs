@@ -84,6 +84,23 @@ pub struct Culprit {
     pub is_to_blame: bool,
 }
 
+/// What a disk had free at some moment.
+pub struct Growth(Option<[Shortage; 2]>);
+
+impl Growth {
+    pub fn from_now(path: &Path) -> Self {
+        Self(Shortage::stocks(path))
+    }
+
+    /// The bytes that the disk has lost since, if it has lost enough bytes or files to blame a job for.
+    pub fn notable(&self, path: &Path) -> Option<u64> {
+        let (then, now) = (self.0?, Shortage::stocks(path)?);
+        let lost = [0, 1].map(|at| then[at].free.saturating_sub(now[at].free));
+        let is_notable = |(it, lost): (&Shortage, u64)| lost > it.margin(it.unit.least_blamed());
+        now.iter().zip(lost).any(is_notable).then_some(lost[0])
+    }
+}
+
 impl Shortage {
     /// What the disk that holds `path` is short of, if anything.
     pub fn at(path: &Path) -> Option<Self> {

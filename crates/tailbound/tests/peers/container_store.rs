@@ -1,8 +1,18 @@
 //! What others do to podman's store while tasks use it. These need root, podman, runc and Perl.
 
-use std::{fs, os::unix::fs::PermissionsExt, process::Command};
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+    os::unix::fs::PermissionsExt,
+    process::Command,
+    thread,
+    time::Duration,
+};
 
 use rustix::thread::{UnshareFlags, unshare_unsafe};
+use tailbound_client::api::Task;
+use tailbound_model::TaskState;
 
 use crate::{
     common::{self, cli, eventually, small_config},
@@ -124,5 +134,79 @@ fn strays_are_removed_though_podman_cannot_list_the_half_deleted_ones() {
         assert_eq!(names().lines().count(), 2);
         cluster.restart("host-1").unwrap();
         eventually("both to be removed", async || names().is_empty().then_some(())).await;
+    });
+}
+
+/// Serves the folder `OWN/registry` as a registry with no TLS, and returns its address.
+fn registry() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    shell(&format!(
+        "mount -t tmpfs tmpfs /etc/containers/registries.conf.d
+         printf '[[registry]]\\nlocation=\"{address}\"\\ninsecure=true\\n' >/etc/containers/registries.conf.d/a.conf"
+    ));
+    let answer = |mut link: TcpStream| {
+        let mut head = [0; 4096];
+        let length = link.read(&mut head)?;
+        let head = String::from_utf8_lossy(&head[..length]);
+        let name = head
+            .strip_prefix("GET ")
+            .and_then(|it| it.split(' ').next()?.rsplit(['/', ':']).next());
+        let Some(name) = name else { return Ok(()) };
+        let body = fs::read(format!("{OWN}/registry/{name}")).unwrap_or_default();
+        let kind = "application/vnd.oci.image.manifest.v1+json";
+        let fields = format!("Content-Type: {kind}\r\nContent-Length: {}", body.len());
+        write!(link, "HTTP/1.1 200 OK\r\n{fields}\r\nConnection: close\r\n\r\n")?;
+        body.chunks(1 << 20).try_for_each(|chunk| {
+            thread::sleep(Duration::from_millis(10));
+            link.write_all(chunk)
+        })
+    };
+    thread::spawn(move || {
+        listener.incoming().flatten().for_each(|link| drop(thread::spawn(move || answer(link))))
+    });
+    address
+}
+
+/// Gives that registry an image of BusyBox and so many MiB of zeros, under that number as its tag.
+fn publish(mebibytes: u32) {
+    shell(&format!(
+        r#"mkdir -p {OWN}/registry/root; cd {OWN}/registry
+        cp /bin/busybox root/true; truncate -s {mebibytes}M root/zeros; tar -cf layer -C root .
+        keep() {{ sum=$(sha256sum <$1 | cut -c-64); mv $1 $sum; echo '"digest": "sha256:'$sum'", "size":' $(stat -c %s $sum); }}
+        echo '{{"os": "linux", "architecture": "'$(podman info --format={{{{.Host.Arch}}}})'", "config": {{}},
+            "rootfs": {{"type": "layers", "diff_ids": ["sha256:'$(sha256sum <layer | cut -c-64)'"]}}}}' >config
+        kind=application/vnd.oci.image
+        echo '{{"schemaVersion": 2, "config": {{"mediaType": "'$kind'.config.v1+json",' $(keep config)'}},
+            "layers": [{{"mediaType": "'$kind'.layer.v1.tar",' $(keep layer)'}}]}}' >{mebibytes}"#
+    ));
+}
+
+#[test]
+fn a_pull_that_does_not_fit_ends_before_the_disk_is_full_and_leaves_nothing() {
+    with_own_store(async {
+        shell(
+            "mount -o remount,size=300M /var/lib/containers; mkdir /var/lib/containers/downloads
+             mount --bind /var/lib/containers/downloads /var/tmp",
+        );
+        let free = || {
+            let disk = rustix::fs::statvfs("/var/lib/containers").unwrap();
+            (disk.f_bavail * disk.f_frsize) >> 20
+        };
+        let (cluster, registry) = (common::start(small_config(1)).await, registry());
+        for (mebibytes, fits) in [(400, false), (20, true)] {
+            publish(mebibytes);
+            let name = format!("of-{mebibytes}");
+            let job = format!(
+                "name = '{name}'\ntasks = 1\nretries = 0\ncommand = ['/true']\nimage = '{registry}/it:{mebibytes}'"
+            );
+            common::submit(&cluster, &job).await;
+            let is_over = |it: &Task| matches!(it.state, TaskState::Succeeded | TaskState::Failed);
+            let ended = task_where(&cluster, &name, is_over).await;
+            let reason = ended.reason.unwrap_or_default();
+            assert_eq!(ended.state == TaskState::Succeeded, fits, "{reason}");
+            assert!(fits || reason.contains("the host's disk has no room for it"), "{reason}");
+            eventually("the room to return", async || (free() > 270).then_some(())).await;
+        }
     });
 }

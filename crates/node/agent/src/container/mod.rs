@@ -9,6 +9,7 @@ mod bundle;
 mod confine;
 pub mod init;
 mod mounts;
+mod pull;
 mod removal;
 mod signal;
 mod store;
@@ -124,7 +125,8 @@ pub async fn prepare(folder: &Folder, image: &Image, launch: Launch) -> anyhow::
     fs::write(folder.uses_podman(), "")?;
     fs::create_dir_all(folder.containers())?;
     fs::write(folder.container(task), "")?;
-    let found = tokio::time::timeout(PULL_LIMIT, store::find_or_pull(image)).await;
+    let found = store::find_or_pull(image, &name, launch.key.committed);
+    let found = tokio::time::timeout(PULL_LIMIT, found).await;
     let found =
         found.context("the pull timed out")?.with_context(|| format!("cannot get {image}"))?;
     let bundle = folder.bundle(task);

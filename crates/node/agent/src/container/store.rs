@@ -4,16 +4,17 @@ use std::{fs, path::Path};
 
 use serde_json::json;
 
-use super::{Inspection, ask, command, podman};
+use super::{Inspection, ask, command, podman, pull::pull};
 use crate::tree;
 
-pub async fn find_or_pull(image: &str) -> anyhow::Result<Inspection> {
+/// For the task whose container has this `name`.
+pub async fn find_or_pull(image: &str, name: &str, committed: bool) -> anyhow::Result<Inspection> {
     let image = image.strip_prefix("docker://").unwrap_or(image);
     let inspect = async |image| podman(&["image", "inspect", "--", image]).await;
     let found = match inspect(image).await {
         Ok(found) => found,
         Err(_) => {
-            podman(&["pull", "--quiet", "--", image]).await?;
+            pull(image, name, committed).await?;
             inspect(image).await?
         }
     };
