@@ -33,7 +33,10 @@ pub struct Location {
 impl Error {
     pub(crate) fn new(field: &str, span: Option<Range<usize>>, message: impl Into<String>) -> Self {
         let field = field.chars().take(QUOTED_CHARS).flat_map(char::escape_debug).collect();
-        Self { field, message: message.into(), location: None, span }
+        // It may repeat a user's text, which must not drive a terminal.
+        let shown =
+            |it: char| if it.is_control() { it.escape_debug().to_string() } else { it.into() };
+        Self { field, message: message.into().chars().map(shown).collect(), location: None, span }
     }
 
     pub(crate) fn locate(mut self, source: &str) -> Self {

@@ -25,6 +25,15 @@ fn job_with(key: &str, value: &str) -> String {
     job.to_string()
 }
 
+#[test]
+fn a_quantity_with_a_control_code_in_it_is_not_repeated_raw() {
+    for (key, value) in
+        [("memory", "0\u{b}t"), ("memory", "4.096\rMiB"), ("replicas", "1.000\u{c}k")]
+    {
+        check(job_with(key, value)).unwrap();
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2_000))]
 
