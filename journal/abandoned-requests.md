@@ -5,7 +5,11 @@ Bug: [watch-3](bugs/watch-3.md).
 **Problem.** A request whose client left before the target counted for nothing. A service could hang on a quarter of its requests, and be `kept`, if its clients' timeout was under the target.
 
 **Decision.** The port ends every request with an outcome, and the meter turns `Left` into an unknown request, for the agent and `watch` alike. The separate count and its path in `watch` are gone.
-If the service still writes the whole answer in time, the request is good: what the promise is about was then seen, and an `unknown` would hide it.
+A model tester found three wrong guesses in the first form:
+
+- It called the request good if the service still wrote a whole answer in time. But Go writes an empty `200 OK` *because* its client has left ([ZK-1](bugs/ZK-1.md)), so a hung service was `kept` with all those requests good.
+- It left out tasks whose spans count ([ZK-2](bugs/ZK-2.md)).
+- It booked the request as unseen, which lowers coverage too, so the report took each for three misses ([ZK-3](bugs/ZK-3.md)).
 
 The hard part is hedging. A router hedges up to 4.5% of requests at half of the target, and cancels the copy that loses. At its host that looks just like a client that left, so every hedged p99 promise would read `unmeasured`.
 

@@ -174,7 +174,9 @@ impl<'a> Survey<'a> {
             && !self.fails_at_any_size(job, replicas);
         let allowed =
             promise.targets.iter().map(|it| 1.0 - it.quantile.share()).fold(0.0, f64::max);
-        let is_troubled = !held || missed > allowed as f32 + NOTABLE;
+        let is_troubled = !held
+            || missed > allowed as f32 + NOTABLE
+            || mean(&|_, it| it.recent.unknown) > NOTABLE;
         let is_cheaper = Model::new(known, promise).cores(rate).is_some_and(|it| cores < it.low);
         // A request that fails may cost anything. One that hangs does its work in another window, or never.
         let tells_cost = failed <= NOTABLE && !(is_troubled && is_cheaper);

@@ -1,7 +1,7 @@
 //! Running means of one task's windows, at the level of traffic that it has now.
 
 use tailbound_model::Quantile;
-use tailbound_wire::{Resident, Tail, Totals, Work};
+use tailbound_wire::{Doubt, Resident, Tail, Totals, Work};
 
 use super::breach::Breach;
 
@@ -42,6 +42,8 @@ pub(crate) struct Means {
     /// Those of `rate` that failed, and those that failed or were late. They fade as `cores` does.
     pub(crate) failed: f32,
     pub(crate) missed: f32,
+    /// The share of those windows in which too many requests were unknown, as when clients leave hung ones.
+    pub(crate) unknown: f32,
     /// The cores that batch work used on its host.
     pub(crate) batch: f32,
     /// Bytes a second.
@@ -129,7 +131,8 @@ impl Usage {
         }
         let tail = if let Tail::Measured { recent, .. } = window.tail { recent } else { 0.0 };
         let step = last.map_or(0.0, |last| rate - last.requests as f32);
-        self.add(work, (tail, batch), if self.samples == 0 { 0.0 } else { step });
+        let is_unknown = window.doubt == Some(Doubt::Unknown);
+        self.add(work, (tail, batch, is_unknown), if self.samples == 0 { 0.0 } else { step });
         self
     }
 
@@ -144,7 +147,7 @@ impl Usage {
         }
     }
 
-    fn add(&mut self, work: Work, (tail, batch): (f32, f32), step: f32) {
+    fn add(&mut self, work: Work, (tail, batch, is_unknown): (f32, f32, bool), step: f32) {
         let (means, [least, most], rate) = (&mut self.recent, MEMORY_WINDOWS, work.requests as f32);
         self.samples = self.samples.saturating_add(1);
         let memory = (MEMORY_REQUESTS / rate).clamp(least, most).min(self.samples as f32);
@@ -153,6 +156,7 @@ impl Usage {
         follow(&mut means.cores, work.cpu.cores() as f32);
         follow(&mut means.failed, work.failed as f32);
         follow(&mut means.missed, work.missed as f32);
+        follow(&mut means.unknown, is_unknown.into());
         follow(&mut means.mean, work.mean_span_us as f32 / 1e6);
         follow(&mut means.p50, work.p50_us as f32 / 1e6);
         follow(&mut means.p90, work.p90_us as f32 / 1e6);

@@ -340,7 +340,12 @@ fn an_outage_of_a_dependency_makes_no_request_cheaper() {
     let given_up = Program { cores: 0.01, failed: 75, ..usual };
     let left = Program { cores: 0.01, late: 75, ..usual };
     let drained = Program { requests: 300, cores: 0.05, late: 300, tail: 9.0, ..usual };
-    for (after, seconds) in [(given_up, 2), (given_up, 5), (left, 2), (left, 12), (drained, 3)] {
+    // Only the cheap requests are answered, and clients leave the others in time.
+    let doubt = Some(tailbound_wire::Doubt::Unknown);
+    let unseen = Program { requests: 60, cores: 0.1, doubt, ..usual };
+    for (after, seconds) in
+        [(unseen, 30), (given_up, 2), (given_up, 5), (left, 2), (left, 12), (drained, 3)]
+    {
         for later in [usual, Program { cores: 0.2, requests: 25, ..usual }] {
             let mut world = World::new(1, 8.0);
             world.programs.insert("web", usual);

@@ -111,7 +111,8 @@ impl Timed {
 /// One second's requests that may have missed a target unseen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Unknown {
-    /// Those that are recorded as on time, and may have failed or have waited outside their spans.
+    /// Those that are recorded as on time, and may have failed or have waited outside their spans. Also
+    /// those that their clients have left.
     pub unread: u64,
     /// Those that are recorded, with bounds on both sides of a target.
     pub unsure: u64,
@@ -319,6 +320,7 @@ impl Meter {
         self.receiving.follow(now, traffic.receiving_wait, self.limits.loosest);
         traffic.exchanges.iter_mut().for_each(|exchange| self.receiving.widen(exchange));
         let compared = self.count_spans(clocks, &traffic, spans, by, &mut records);
+        self.count_abandoned(clocks, &traffic.exchanges, &mut records);
         if self.choice.counts_port() {
             self.compare(clocks, &traffic, &compared, by, &mut records);
             self.count_exchanges(clocks, traffic, by, &mut records);
@@ -334,6 +336,18 @@ impl Meter {
         records.settled =
             held.chain(self.spans.iter().map(|it| it.end)).fold(self.settled, Mono::min);
         records
+    }
+
+    /// Whichever source counts, a request that its client has left is unknown. Its span may never end,
+    /// or may end well because the handler was cancelled.
+    fn count_abandoned(&mut self, clocks: Clocks, ended: &[Exchange], records: &mut Records) {
+        let is_request = |it: &Exchange| it.sight != Sight::Shared && !it.unfiltered;
+        let counts = |it: &&Exchange| self.choice.counts_port() || is_request(it);
+        for left in ended.iter().filter(|it| it.outcome == Outcome::Left).filter(counts) {
+            records.unknown_at(clocks, left.answered).unread += 1;
+            records.abandoned += 1;
+        }
+        self.doubts.add_unknown(Doubt::Unknown, records.abandoned, false);
     }
 
     /// Records the spans that need not wait, and gives those that the port's count is to be compared with.
@@ -437,11 +451,6 @@ impl Meter {
             if waits { (self.latest_span + SKEW).max(by - EXCHANGE_PATIENCE) } else { NEVER };
         let mut due = Vec::from_iter(self.exchanges.extract_if(.., |it| it.answered <= passed));
         due.iter().for_each(|exchange| self.untraced.add_exchange(exchange, has_spans));
-        for left in due.iter().filter(|exchange| exchange.outcome == Outcome::Left) {
-            records.unknown_at(clocks, left.answered).unseen += 1;
-            records.abandoned += 1;
-        }
-        self.doubts.add_unknown(Doubt::Unknown, records.abandoned, false);
         due.retain(|exchange| exchange.outcome.is_known());
         for exchange in &mut due {
             self.failures.charge(exchange, limits);

@@ -150,8 +150,7 @@ impl Talk<'_> {
                 _ if self.asks.has_copies => {
                     self.port.emit(Exchange { outcome: Outcome::Withdrawn, ..exchange });
                 }
-                // Its whole answer was ready in time, whoever was there to read it.
-                _ if !is_late && exchange.outcome == Outcome::Answered => self.port.emit(exchange),
+                // Even a timely 200 may only be what a handler leaves behind when it is cancelled.
                 _ => self.port.emit(Exchange { outcome: Outcome::Left, ..exchange }),
             }
             self.port.half_closers.note(self.asks.closed, had_left, is_late);
@@ -175,7 +174,7 @@ impl Talk<'_> {
             } else if ask.may_be_over() || (ask.end == End::Close && closer == Closer::Service) {
                 self.finish(0);
             } else if closer == Closer::Client
-                || (finished && ask.replied.is_none())
+                || (finished && (ask.replied.is_none() || ask.left))
                 || ask.expects == Expects::No
                 || ask.is_held_back(&self.asks.flow)
             {
@@ -278,10 +277,14 @@ impl Talk<'_> {
             let may_miss = ask.left || !ask.prelude && ending.took > self.port.tightest;
             self.port.traffic.still_unsure += u64::from(may_miss && ask.record.told.is_zero());
         } else if !is_sure || ending.took <= limit {
-            let is_withdrawn = ask.left && (ask.is_hedge || ask.is_first_copy);
-            let is_lost = ask.is_uncounted() || ask.prelude && ask.left;
-            self.port.traffic.unknown += u64::from(is_lost && !is_withdrawn);
+            let is_left = ask.left && (ask.is_uncounted() || ask.prelude);
+            self.port.traffic.unknown += u64::from(ask.is_uncounted() && !is_left);
             ask.stage = Stage::Counted;
+            if is_left {
+                let is_copy = ask.is_hedge || ask.is_first_copy;
+                let outcome = if is_copy { Outcome::Withdrawn } else { Outcome::Left };
+                self.port.emit(Exchange { outcome, ..ending });
+            }
         } else if ask.replied.is_some_and(|replied| now.since(replied) < patience / 2) {
             // A reply that still flows is only late.
             self.count(place, now);

@@ -124,8 +124,8 @@ fn check(seed: u64) -> Totals {
     let requests = 0..random.random_range(1..8);
     let truths = Vec::from_iter(requests.map(|_| host.serve(random, tls, lag)));
     host.wait(40_000);
-    let Totals { requests, unread, unseen, .. } = &host.totals;
-    assert_eq!(requests.count() + unseen, truths.len() as u64, "seed {seed}");
+    let Totals { requests, unread, unseen, abandoned, .. } = &host.totals;
+    assert_eq!(requests.count() + unseen + abandoned, truths.len() as u64, "seed {seed}");
     for target in TARGETS {
         let misses = truths.iter().filter(|&&(took, failed)| failed || MS * took > target.latency);
         let (judged, least) = requests.tally(target).map_or((0, 0), |it| (it.judged, it.missed));

@@ -213,7 +213,8 @@ fn a_reply_to_a_client_that_closed_in_time_counts_only_if_it_is_taken() {
     let mut wire = closed();
     assert!(wire.take(200).overdue.is_empty());
     assert_eq!(wire.reply(300, OK).flag(300, false, RST).requests(999), "");
-    assert_eq!(closed().requests(20_000), "~");
+    let never_answered = closed().take(20_000).exchanges;
+    assert!(matches!(never_answered[..], [it] if it.outcome == tailbound_requests::Outcome::Left));
 }
 
 #[test]

@@ -61,7 +61,7 @@ fn a_client_that_leaves_counts_only_after_the_target() {
 }
 
 #[test]
-fn a_request_that_its_client_left_is_told_of_once_unless_its_answer_was_in_time() {
+fn a_request_that_its_client_left_is_told_of_once_whatever_the_service_does_next() {
     let left = |flag| {
         let mut wire = Wire::open();
         wire.ask(0, GET).flag(20, false, flag);
@@ -74,14 +74,18 @@ fn a_request_that_its_client_left_is_told_of_once_unless_its_answer_was_in_time(
     };
     assert_eq!(told(&mut left(RST), 900), [1, 0, 0]);
     assert_eq!(told(left(FIN).flag(21, true, FIN), 900), [1, 0, 0]);
-    for (answered, abandoned) in [(30, 0), (300, 1)] {
+    for answered in [30, 300] {
         let mut wire = left(FIN);
         wire.reply(answered, OK).flag(answered, false, RST);
-        assert_eq!(told(&mut wire, 900), [abandoned, 0, 0]);
+        assert_eq!(told(&mut wire, 900), [1, 0, 0]);
     }
     let mut hung = left(FIN);
     let ticks = [30, 900, 10_100, 10_200].map(|at| told(&mut hung, at));
-    assert_eq!(ticks, [[0, 1, 0], [0, 1, 0], [0, 0, 1], [0, 0, 0]]);
+    assert_eq!(ticks, [[0, 1, 0], [0, 1, 0], [1, 0, 0], [0, 0, 0]]);
+    // The client has read the status, and the service closes in turn.
+    let mut wire = Wire::open();
+    wire.ask(0, GET).reply(5, &OK[..OK.len() - 2]).flag(6, false, FIN).flag(7, true, FIN);
+    assert_eq!(told(&mut wire, 900), [1, 0, 0]);
     // A probe that only connects has asked nothing.
     assert_eq!(told(Wire::open().flag(1, false, FIN).flag(2, false, RST), 900), [0, 0, 0]);
 }

@@ -79,8 +79,7 @@ fn every_request_that_begins_ends_in_one_count() {
             usize::from(!is_the_routers),
             "{mark} {leaving:?} {reply:?}: {outcomes:?}"
         );
-        let was_in_time = reply.is_some_and(|(at, text)| at <= 30 && text == OK);
-        assert!(was_in_time || left_first.is_none() || !outcomes.contains(&Outcome::Answered));
+        assert!(left_first.is_none() || !outcomes.contains(&Outcome::Answered));
     }
 }
 

@@ -78,6 +78,7 @@ pub struct Totals {
     pub unread: u64,
     pub unsure: u64,
     pub unseen: u64,
+    pub abandoned: u64,
     spans: Summary,
     uncounted: Summary,
     doubt: Option<Doubt>,
@@ -108,6 +109,7 @@ impl Totals {
         add(&mut self.spans, &[&records.other_spans, &records.by_span]);
         add(&mut self.verdicts, &[&records.verdicts]);
         add(&mut self.uncounted, &[&records.uncounted]);
+        self.abandoned += records.abandoned;
         for unknown in records.unknown.values() {
             self.unread += unknown.unread;
             self.unsure += unknown.unsure;
@@ -281,8 +283,16 @@ fn a_request_whose_client_left_in_time_is_unknown_and_does_not_count_by_its_span
         withdrawn.expect([rate, 0, 0], 0.0);
         assert_eq!(withdrawn.unknown(), 0);
         let found = run(&[good, left.seen(|it| it.outcome = Outcome::Left)]);
-        assert_eq!((found.missed(), found.doubt), (0, Some(Doubt::Unknown)));
-        assert_eq!(found.unknown(), u64::from(rate) / 10 * 20);
+        found.expect([rate, 0, 0], 0.0);
+        assert_eq!(found.doubt, Some(Doubt::Unknown));
+        assert_eq!([found.unknown(), found.unread], [u64::from(rate) / 10 * 20; 2]);
+        // Its span says that it was good.
+        let left = Kind { status: Status::Good, ..left }.seen(|it| it.outcome = Outcome::Left);
+        let found = run_at(Task { measure: Measure::Spans, ..Task::default() }, &[good, left]);
+        assert_eq!(
+            (found.unknown(), found.doubt),
+            (u64::from(rate) / 10 * 20, Some(Doubt::Unknown))
+        );
     }
 }
 
