@@ -17,6 +17,12 @@ const USUAL_PORTS: &[(&str, u16)] = &[
     ("postgres", 5432), ("postgresql", 5432), ("postgis", 5432), ("mysql", 3306), ("mariadb", 3306),
     ("redis", 6379), ("valkey", 6379), ("mongo", 27017), ("memcached", 11211), ("rabbitmq", 5672),
 ];
+/// What a URL means if it names no port.
+#[rustfmt::skip]
+const SCHEME_PORTS: &[(&str, u16)] = &[
+    ("http", 80), ("ws", 80), ("https", 443), ("wss", 443), ("amqp", 5672), ("amqps", 5671), ("redis", 6379),
+    ("rediss", 6379), ("postgres", 5432), ("postgresql", 5432), ("mysql", 3306), ("mongodb", 27017),
+];
 /// A smaller number after a name is more likely a version, as in `postgres:16`.
 const LEAST_PORT: u16 = 80;
 
@@ -72,6 +78,13 @@ fn host_named<'a>(hosts: &'a [Host], name: &str) -> Option<&'a Host> {
     hosts.iter().find(|it| it.name.eq_ignore_ascii_case(short))
 }
 
+/// For a text that ends with a scheme, such as `jdbc:postgresql` or `--db=mysql+pymysql`.
+fn scheme_port(text: &str) -> Option<u16> {
+    let scheme = text.rsplit(|it: char| !it.is_ascii_alphanumeric() && it != '+').next()?;
+    let scheme = scheme.split('+').next()?;
+    SCHEME_PORTS.iter().find(|it| it.0.eq_ignore_ascii_case(scheme)).map(|it| it.1)
+}
+
 fn mentions<'a>(hosts: &'a [Host], text: &str) -> Vec<Mention<'a>> {
     let mention = |found: regex_lite::Captures| {
         let (span, host) = (found.get(0)?.range(), host_named(hosts, &found[1])?);
@@ -85,7 +98,7 @@ fn mentions<'a>(hosts: &'a [Host], text: &str) -> Vec<Mention<'a>> {
         let word = before.rsplit(char::is_whitespace).next().unwrap_or_default();
         let is_in_url = word.ends_with("://") || word.ends_with('@') && word.contains("://");
         let is_address = port.is_some() || is_in_url && !after.starts_with(':');
-        let port = port.or(word.ends_with("http://").then_some(80));
+        let port = port.or_else(|| scheme_port(word.rsplit_once("://").filter(|_| is_address)?.0));
         let port = port.map(|port| host.own_port(port));
         let lead = &before[before.floor_char_boundary(before.len().saturating_sub(16))..];
         (is_address || is_in_url || BEFORE_A_HOST.is_match(lead)).then_some(Mention {
@@ -173,8 +186,7 @@ pub(crate) fn connect(application: &mut Application) {
     let Application { jobs, hosts, notes, secrets } = application;
     jobs.iter_mut().for_each(|job| expose(job, notes));
     let served = jobs.iter().filter(|job| !job.is_batch());
-    let ports =
-        BTreeMap::from_iter(served.map(|job| (job.name.clone(), job.ports.first().copied())));
+    let ports = BTreeMap::from_iter(served.map(|job| (job.name.clone(), job.ports.clone())));
     hosts.retain(|host| ports.contains_key(&host.job));
     for job in jobs.iter_mut() {
         let (hosts, others) = &seen_from(hosts, job);
@@ -222,8 +234,8 @@ fn variable(job: &str) -> String {
 
 struct Rewriter<'a> {
     hosts: &'a [Host],
-    /// The port at which each service is called.
-    ports: &'a BTreeMap<String, Option<u16>>,
+    /// Each service's ports. It is called at the first.
+    ports: &'a BTreeMap<String, Vec<u16>>,
     notes: &'a mut Vec<Note>,
 }
 
@@ -244,17 +256,18 @@ impl Rewriter<'_> {
         ));
     }
 
-    /// Whether the address of `host` leads to `port`, if that is known. If not, it is a point to fix.
+    /// Whether the address of `host` surely leads to the `port` that is meant. If not, it is a point to fix.
     fn reaches(&mut self, job: &Job, field: &str, host: &Host, port: Option<u16>) -> bool {
-        let other = port.filter(|it| Some(*it) != self.ports[&host.job]);
-        self.notes.extend(other.map(|port| {
-            let text = format!(
-                "names port {port} of {}, but `calls` leads only to its main port",
-                host.job
-            );
-            job.note(Fix, field, text)
-        }));
-        other.is_none()
+        let which = match (port, &self.ports[&host.job][..]) {
+            (None, [] | [_]) => return true,
+            (Some(port), [main, ..]) if port == *main => return true,
+            (Some(port), _) => format!("port {port}"),
+            (None, _) => "none of the ports".into(),
+        };
+        let text =
+            format!("names {which} of {}, but `calls` leads only to its main port", host.job);
+        self.notes.push(job.note(Fix, field, text));
+        false
     }
 
     fn text(&mut self, job: &mut Job, field: &str, text: &str) -> String {

@@ -262,6 +262,12 @@ fn a_route_reaches_the_port_that_it_names_or_is_left_out() {
 
     let callers =
         "{name: A, value: 'shop:9901'}, {name: B_HOST, value: shop}, {name: B_PORT, value: '9901'}";
+    // A URL with no port means its scheme's, and that of an unknown scheme could be either.
+    for (url, fits) in [("http://shop/a", true), ("amqp://shop/a", false), ("other://shop", false)]
+    {
+        let to_fix = routed("", &[public], &format!("{{name: A, value: '{url}'}}")).1;
+        assert_eq!(to_fix.is_empty(), fits, "{url}: {to_fix:?}");
+    }
     for (rules, calling, points) in [(&[public, admin][..], "", 1), (&[public], callers, 2)] {
         let (shop, to_fix) = routed("", rules, calling);
         assert_eq!((&shop["expose"], &shop["ports"]["main"]), (&only_public, &json!(3000)));
