@@ -10,4 +10,4 @@
 
 **Test.** `witnesses::a_token_that_was_revoked_gets_nothing_from_an_old_disk_on_any_route`.
 
-**Left.** On an old disk with every relay down, nothing can know of the revocation, and the token can still get join tokens or revoke a relay. That is [CORE-1](CORE-1.md).
+**Left.** On an old disk, after a reboot and with every relay down, nothing can know of the revocation, and the token can still get join tokens or revoke a relay. That is [CORE-1](CORE-1.md).

@@ -8,7 +8,7 @@ use tailbound_model::{
     DEFAULT_TEAM, JobId, Memory, Millicores, Resources, TeamName, UnixMillis, grouped,
 };
 
-use crate::{Event, EventKind, Job, Ledger, Meter, Refusal, Standing, VolumeRole};
+use crate::{Event, EventKind, Job, Ledger, Meter, Refusal, Standing, Usage, VolumeRole};
 
 /// Ten times the services of the largest cell. Removed teams count.
 const MAX_TEAMS: usize = 10_000;
@@ -34,7 +34,7 @@ pub struct Team {
 }
 
 /// What lies before this, under a team's name, belongs to an earlier team.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
     /// The number of its first event.
     pub event: u64,
@@ -42,6 +42,8 @@ pub struct Origin {
     pub job: u64,
     /// When it was made.
     pub time: UnixMillis,
+    /// What its meter showed then.
+    pub(crate) used: Usage,
 }
 
 /// What a team may have. `None` is no limit.
@@ -206,7 +208,8 @@ impl Ledger {
         Vec::from_iter(ended.map(|job| job.id)).into_iter().for_each(|id| self.drop_ended(id));
         self.records.remove_team(name);
         let (event, job) = (self.kept_events().end, self.next_job_id().0);
-        let origin = Origin { event, job, time: self.stamp.wall };
+        let used = self.metered(&self.teams.0[name]);
+        let origin = Origin { event, job, time: self.stamp.wall, used };
         let team = self.team_mut(name);
         team.origin = origin;
         team.meter.forget_recent_use();

@@ -146,6 +146,11 @@ impl Ledger {
 
     /// All that the team has ever used.
     pub fn total_use(&self, team: &Team) -> Usage {
+        self.metered(team).plus(team.origin.used, -1.0)
+    }
+
+    /// With what earlier teams of its name have used.
+    pub(crate) fn metered(&self, team: &Team) -> Usage {
         team.meter.total_at(self.running_ms())
     }
 
@@ -181,7 +186,7 @@ impl Ledger {
     /// What the team used in `period`. Use between two readings is taken to have been even.
     pub fn use_in(&self, team: &Team, period: Range<UnixMillis>) -> Usage {
         let Meter { readings, read_at, total, .. } = &team.meter;
-        let now = (self.stamp.wall, self.total_use(team));
+        let now = (self.stamp.wall, self.metered(team));
         let earlier = readings.iter().copied().chain([(*read_at, *total)]);
         let readings = Vec::from_iter(earlier.filter(|it| it.0 < now.0).chain([now]));
         let total_at = |time: UnixMillis| {

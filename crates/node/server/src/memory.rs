@@ -15,6 +15,8 @@ use crate::credentials;
 
 /// One server's place in that memory.
 pub struct Memory {
+    /// What it is called as a witness.
+    pub name: String,
     file: File,
     /// What the server's last start left there.
     pub found: Option<Mark>,
@@ -34,19 +36,25 @@ impl Memory {
             .create(true)
             .mode(0o600)
             .custom_flags(flags)
-            .open(path)?;
+            .open(&path)?;
         if file.metadata()?.uid() != rustix::process::geteuid().as_raw() {
             return Err(io::Error::other("its file in /dev/shm is another user's"));
         }
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)?;
         let found = tailbound_codec::take(&bytes).ok().map(|(mark, _)| mark);
-        Ok(Self { file, found, written: None })
+        Ok(Self { name: format!("this machine ({path})"), file, found, written: None })
     }
 
-    /// Remembers `mark`, unless it has written a later one.
+    /// Takes back what this start has written, which has turned out to be of a fork.
+    pub fn retract(&mut self) {
+        if self.written.take().is_some() {
+            let _ = self.file.set_len(0);
+        }
+    }
+
     pub fn keep(&mut self, mark: Mark) {
-        if self.written < Some(mark) {
+        if self.written != Some(mark) {
             self.written = Some(mark);
             // An earlier mark would vouch for an old disk.
             if self.file.write_all_at(&tailbound_codec::encode(&mark), 0).is_err() {

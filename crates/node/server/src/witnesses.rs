@@ -38,9 +38,12 @@ pub async fn inquire(replica: Arc<Replica>) {
         }
     };
     let remember = async {
+        let mut applied = replica.consensus.applied();
         loop {
             replica.remember();
-            sleep(LOOK_AGAIN).await;
+            if let Ok(Err(_stopped)) = timeout(LOOK_AGAIN, applied.changed()).await {
+                return;
+            }
         }
     };
     let warn = async {
@@ -60,6 +63,11 @@ async fn hear_peers(replica: &Replica) {
     let mut words = std::pin::pin!(replica.consensus.words());
     while let Some((word, votes)) = words.next().await {
         if word.is_trusted {
+            // What its own machine remembers may be of a fork that it has left.
+            if let Some(memory) = replica.memory(&replica.applied()) {
+                let name = memory.lock().name.clone();
+                inquiry().handle_witness(name, None);
+            }
             inquiry().handle_trusted_peer();
             return replica.update_standing();
         }
@@ -73,6 +81,8 @@ async fn hear_peers(replica: &Replica) {
 
 async fn settle(replica: &Replica) {
     let witnesses = replica.hub.witnesses();
+    // The memory speaks as it is opened.
+    replica.memory(&replica.applied());
     let Some(doubts) = witnesses.inquiry().poll() else { return };
     if replica.consensus.read().await.is_err() {
         return;
@@ -105,7 +115,12 @@ impl Replica {
     fn memory(&self, ledger: &Ledger) -> Option<&Mutex<Memory>> {
         let secret = ledger.access().authority.as_ref()?;
         let open = || match Memory::open(secret.expose(), self.identity.name().as_str()) {
-            Ok(memory) => Some(Mutex::new(memory)),
+            Ok(memory) => {
+                // A later epoch may be that of a backup which was only tried out here.
+                let mark = memory.found.filter(|it| it.epoch == ledger.version().epoch);
+                self.hub.witnesses().inquiry().handle_witness(memory.name.clone(), mark);
+                Some(Mutex::new(memory))
+            }
             Err(error) => {
                 tracing::warn!("after a restart this server will have to wait for relays: {error}");
                 None
@@ -121,12 +136,13 @@ impl Replica {
 
     /// A history that is in doubt must not replace what the machine remembers.
     fn remember(&self) {
-        let ledger = self.applied();
+        let Some(memory) = self.memory(&self.applied()) else { return };
+        // The ledger is read under the lock, so that two callers cannot take the memory back.
+        let (mut memory, ledger) = (memory.lock(), self.applied());
         if *self.standing.borrow() == Standing::Trusted
             && let Some(mark) = ledger.timeline().end(ledger.version().epoch)
-            && let Some(memory) = self.memory(&ledger)
         {
-            memory.lock().keep(mark);
+            memory.keep(mark);
         }
     }
 
@@ -137,6 +153,7 @@ impl Replica {
         let changed = |old: &mut Standing| std::mem::replace(old, now.clone()) != now;
         if self.standing.send_if_modified(changed) && matches!(now, Standing::Refuted(..)) {
             self.doubt(&self.applied()).inspect(|doubt| tracing::error!("{doubt}"));
+            self.memory(&self.applied()).inspect(|it| it.lock().retract());
         }
     }
 

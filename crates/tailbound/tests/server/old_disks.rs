@@ -12,6 +12,7 @@ use crate::{
     job_names,
     membership::wait_for_voters,
     rehearsal::Spare,
+    witnesses::power_off,
 };
 
 const SERVERS: [&str; 3] = ["server-1", "server-2", "server-3"];
@@ -54,7 +55,7 @@ async fn rolled_back_founder() -> Cluster {
     for server in SERVERS {
         assert_eq!(job_names(&Api::of(&cluster, server)).await, ["kept"]);
     }
-    SERVERS.iter().for_each(|server| cluster.kill(server).unwrap());
+    SERVERS.iter().for_each(|server| power_off(&mut cluster, server));
     cluster.wipe(SERVERS[0]).unwrap();
     copy(&cluster.dir().join("old"), &log);
     cluster

@@ -255,6 +255,9 @@ async fn a_new_team_is_shown_nothing_of_a_removed_one_of_its_name() {
         new.expect(404, &format!("GET /v1/{path}"), "").await;
     }
     assert_eq!(new.get("/v1/usage").await["teams"][0]["committed_core_hours"], 0.0);
+    let metrics = new.get("/metrics").await.to_string();
+    let total = r#"core_seconds_total{team=\"pay\",class=\"committed\"} 0\n"#;
+    assert!(metrics.contains(total), "{metrics}");
     // An operator still has the record, and the new team has its own.
     assert!(admin.get("/v1/events").await.to_string().contains(MARK));
     assert!(admin.get("/v1/usage?team=pay").await["teams"][0]["committed_core_hours"] != 0.0);

@@ -32,14 +32,13 @@ fn put_back(cluster: &mut Cluster, node: &str, name: &str) {
     copy(&cluster.dir().join(name).join(node), &cluster.node(node).data_dir);
 }
 
-/// Restarts `server` on a machine that remembers nothing.
-fn reboot(cluster: &mut Cluster, server: &str) {
+/// Stops `server`, and leaves it a machine that remembers nothing.
+pub fn power_off(cluster: &mut Cluster, server: &str) {
     let open = fs::read_dir(format!("/proc/{}/fd", cluster.node(server).pid)).unwrap();
     let mut open = open.filter_map(|it| fs::read_link(it.ok()?.path()).ok());
     let memory = open.find(|it| it.starts_with("/dev/shm")).unwrap();
     cluster.kill(server).unwrap();
     fs::remove_file(memory).unwrap();
-    cluster.restart(server).unwrap();
 }
 
 /// Longer than servers give their relays before they go by their machines' memories.
@@ -75,6 +74,7 @@ async fn servers_that_are_all_on_old_disks_serve_nothing_until_one_is_recovered(
         common::eventually("the relay to store a later mark", has_it).await;
 
         cluster.kill("relay-1").unwrap();
+        servers.iter().for_each(|server| power_off(&mut cluster, server));
         servers.iter().for_each(|server| put_back(&mut cluster, server, "old"));
         servers.iter().for_each(|server| cluster.restart(server).unwrap());
         health_when(&api, "hold", "must hear from relay/relay-1").await;
@@ -103,10 +103,11 @@ async fn a_host_keeps_its_tasks_from_a_fork_that_has_passed_the_real_log() {
     [SERVER, "relay-1"].iter().for_each(|node| cluster.restart(node).unwrap());
     let real = api.until(200, "PUT /v1/jobs/kept", JOB).await["index"].as_u64().unwrap();
     let before = common::ready_tasks(&cluster, "kept", 1).await.remove(0);
+    power_off(&mut cluster, SERVER);
     keep(&mut cluster, SERVER, "whole");
     cluster.kill("host-1").unwrap();
 
-    // With the relay rolled back too and the host away, nothing can tell.
+    // With the machine rebooted, the relay rolled back too and the host away, nothing can tell.
     [SERVER, "relay-1"].iter().for_each(|node| put_back(&mut cluster, node, "old"));
     [SERVER, "relay-1"].iter().for_each(|node| cluster.restart(node).unwrap());
     while api.until(200, "PUT /v1/secrets/filler", SECRET).await["index"].as_u64() < Some(real + 20)
@@ -138,7 +139,8 @@ async fn a_relay_that_is_gone_or_makes_up_a_mark_does_not_stop_a_restarted_serve
     api.until(200, "PUT /v1/secrets/with-one-relay", SECRET).await;
 
     cluster.kill("relay-1").unwrap();
-    reboot(&mut cluster, SERVER);
+    power_off(&mut cluster, SERVER);
+    cluster.restart(SERVER).unwrap();
     for relay in ["relay-1", "relay-2"] {
         health_when(&api, "hold", &format!("tailbound revoke relay {relay}")).await;
         let body = format!(r#"{{"role": "relay", "name": "{relay}"}}"#);
@@ -179,4 +181,30 @@ async fn a_token_that_was_revoked_gets_nothing_from_an_old_disk_on_any_route() {
     }
     former.until(401, "GET /metrics", "").await;
     assert_eq!(api.call("GET /metrics", "").await.status, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_whose_machines_remember_writes_that_no_relay_saw_do_not_serve_old_disks() {
+    for count in [1, 3] {
+        let mut cluster = hollow_cluster(count, 1).await;
+        let servers = Vec::from_iter((1..=count).map(|number| format!("server-{number}")));
+        let api = witnessed(&cluster).await;
+        cluster.kill("relay-1").unwrap();
+        for name in ["old", "latest"] {
+            api.until(200, &format!("PUT /v1/secrets/{name}"), SECRET).await;
+            for server in &servers {
+                Api::of(&cluster, server).until(200, "GET /v1/secrets", "").await;
+            }
+            servers.iter().for_each(|server| keep(&mut cluster, server, name));
+            servers.iter().for_each(|server| put_back(&mut cluster, server, "old"));
+            servers.iter().for_each(|server| cluster.restart(server).unwrap());
+        }
+        cluster.restart("relay-1").unwrap();
+        health_when(&api, "hold", "this machine").await;
+        refuses_for_a_while(&api).await;
+
+        servers.iter().for_each(|server| put_back(&mut cluster, server, "latest"));
+        servers.iter().for_each(|server| cluster.restart(server).unwrap());
+        api.until(200, "DELETE /v1/secrets/latest", "").await;
+    }
 }

@@ -186,11 +186,9 @@ impl Preflight {
                 Some(answer) => answer,
                 None => turns.govern(self.handle(parts, body, Some(cleared), next)).await?,
             };
-            if is_watcher {
-                // Its answer may be of a time when the token was no longer good.
-                let (ledger, now) = (self.replica.applied(), self.replica.time());
-                credentials::authorize(&ledger, bearer(&parts.headers)?, role, now)?;
-            }
+            // An answer that has waited may be of a time when the token was no longer good.
+            let (ledger, now) = (self.replica.applied(), self.replica.time());
+            credentials::authorize(&ledger, bearer(&parts.headers)?, role, now)?;
             if !is_watcher && is_late_refusal(&answer, arrived) {
                 *answer.status_mut() = StatusCode::GATEWAY_TIMEOUT;
             }

@@ -1,0 +1,11 @@
+# ZA-3: the metrics showed a new team the usage of a removed one
+
+**Found by** a model tester, at 743731aa.
+
+**How it showed.** A team that had run nothing read the old totals in `tailbound_team_core_seconds_total`. Release 0.6.0 does the same.
+
+**Cause.** `disown` keeps the totals of the meter, and the metrics ignore the origin.
+
+**Fix.** A team's origin holds what its meter showed, and its totals leave that out.
+
+**Test.** `teams::a_new_team_is_shown_nothing_of_a_removed_one_of_its_name` reads `/metrics` too.
