@@ -16,6 +16,8 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Coverage that neither overstates nor sticks](coverage-from-holes.md)
 - [The least and the most misses](bounds-on-misses.md)
 - [Counts that outlive an agent's crash](counts-through-a-crash.md)
+- [A request that its client leaves is unknown](abandoned-requests.md)
+- [What a silent replica or proxy counts for](silent-sources.md)
 
 ## Carrying and keeping measurements
 
@@ -31,6 +33,8 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Telemetry through a power cut](durable-telemetry.md)
 - [A history that servers agree on](agreed-history.md), and [at 50,000 hosts](the-agreed-history-at-scale.md)
 - [Promises that the agreed history had weakened](history-promises-restored.md)
+- [The history's books, in pages](books-in-pages.md)
+- [Late imports and short disks](late-imports-and-short-disks.md)
 - [When the servers' clocks step](repeated-seconds.md)
 
 ## Finding and throttling harmful work
@@ -103,6 +107,8 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Judging a promise by its callers](callers.md)
 - [The gateway](gateway.md)
 - [A version is good only on evidence](version-trials.md)
+- [One function judges a version](one-verdict.md)
+- [Every accepted file is a version, and no run is one](versions-and-runs.md)
 - [A control tells a bad version from bad times](a-control-for-trials.md)
 - [A rollback leaves the number of replicas alone](rollbacks-keep-the-count.md)
 - [A proxied call gives what a direct one would](proxied-and-direct-calls.md)
@@ -142,7 +148,7 @@ An essay is true of the time when it was written, and a later one may replace it
 - [Opening the data of 0.1.0](disk-format-2.md)
 - [Opening the data of disk format 2](disk-format-3.md)
 - [Numbered fields and rolling upgrades](numbered-fields.md)
-- [Relays and hosts witness the servers' history](witnesses.md)
+- [Relays and hosts witness the servers' history](witnesses.md), and [so does each server's machine](machines-as-witnesses.md)
 
 ## Security
 
