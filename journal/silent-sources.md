@@ -22,7 +22,7 @@ The hard part is when a gateway's life ends.
 
 Its clients have left it if no request has come for twice the longest pause among its last 16 busy seconds. Steady traffic gives about 2 s, and a request a minute gives 2 minutes. That is an inference: clients that send one long burst and then pause are taken to have left.
 
-A replica on a lost host used to lower coverage until `host forget`. Its life now ends when another replica is ready in its place, if the job's proxies carry as many requests as its replicas count. A client that keeps the old address is then not seen.
+A replica on a lost host lowers coverage until `host forget`. I tried ending its life once another replica was ready in its place, if the job's proxies carried as many requests as its replicas counted. That guessed from what was not seen: 240 of 360 requests, from clients that kept the old address, failed under `kept` ([ZV-2](bugs/ZV-2.md)). The rule is deleted.
 
 ## What it may have missed
 

@@ -33,7 +33,12 @@ impl Job {
     fn has_deploy_of(&self, attempt: &Attempt) -> bool {
         let version = attempt.version.map(|it| self.waited(it).map_or(it, |it| it.version));
         let is_unfinished = self.waiting().is_some() || self.rollout == Rollout::Rolling;
-        version == Some(self.latest_version()) && (attempt.changed || is_unfinished)
+        // It passes over a version that changed only the count.
+        let is_new_program = self.waiting().is_some()
+            || self.stable().is_none_or(|it| !it.is_same_program(self.spec()));
+        version == Some(self.latest_version())
+            && is_new_program
+            && (attempt.changed || is_unfinished)
     }
 }
 

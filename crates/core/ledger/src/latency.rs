@@ -46,14 +46,6 @@ impl Ledger {
 
     /// Every host with its lives, and also a forgotten one while it has any that have not been settled.
     pub fn all_lives(&self) -> impl Iterator<Item = (&HostName, impl Iterator<Item = Life>)> {
-        self.all_lives_until(|_| None)
-    }
-
-    /// The same, where `end` gives the second from which some tasks need no longer report.
-    pub fn all_lives_until<'a>(
-        &'a self,
-        end: impl Fn(TaskId) -> Option<u64> + Copy + 'a,
-    ) -> impl Iterator<Item = (&'a HostName, impl Iterator<Item = Life>)> {
         let has_recent = |host: &Host| {
             self.latency
                 .recent
@@ -65,21 +57,15 @@ impl Ledger {
             .hosts
             .iter()
             .filter(move |host| host.standing != Standing::Forgotten || has_recent(host));
-        hosts.map(move |host| (host.name(), self.lives(host, end)))
+        hosts.map(move |host| (host.name(), self.lives(host)))
     }
 
     /// The lives on `host` that may reach past [`Manifest::settled_until`]. Those on a host that was given up
     /// are among them, since its tasks may still be serving.
-    fn lives<'a>(
-        &'a self,
-        host: &'a Host,
-        end: impl Fn(TaskId) -> Option<u64> + 'a,
-    ) -> impl Iterator<Item = Life> + 'a {
+    fn lives<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = Life> + 'a {
         let live = host.tasks.values().filter(|task| self.is_measured(task));
-        let live = live.map(move |task| Life {
-            job: task.job,
-            seconds: self.life_start(task)..end(task.id).unwrap_or(u64::MAX),
-        });
+        let live =
+            live.map(move |task| Life { job: task.job, seconds: self.life_start(task)..u64::MAX });
         let recent = std::iter::once(()).flat_map(|()| {
             self.latency.recent.range((host.id, TaskId(0))..=(host.id, TaskId(u64::MAX)))
         });
@@ -121,7 +107,7 @@ impl Ledger {
     }
 
     /// The second in which a task that is ready became so.
-    pub fn ready_since(&self, task: &Task) -> u64 {
+    fn ready_since(&self, task: &Task) -> u64 {
         task.since_wall.map_or(self.second_of(task.since), |it| it.0 / 1000)
     }
 

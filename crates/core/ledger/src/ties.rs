@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tailbound_model::{HostName, JobId, JobRef};
 use tailbound_wire::Reliance;
 
-use crate::{Event, EventKind, Job, Ledger, Steady};
+use crate::{Event, EventKind, Job, Ledger, Steady, Task};
 
 /// A promise reaches this many calls deep, and this many jobs, nearest first.
 const MAX_DEPTH: usize = 4;
@@ -55,9 +55,9 @@ impl Job {
         self.ties.as_ref()?.fanout.get(&to).copied()
     }
 
-    /// Whether its file has `other` in `calls`.
-    pub fn calls(&self, other: &Job) -> bool {
-        let mut names = self.spec().template.calling.calls.iter();
+    /// Whether the version that `task` runs has `other` in `calls`.
+    pub fn task_calls(&self, task: &Task, other: &Job) -> bool {
+        let mut names = self.template_of(task).calling.calls.iter();
         names.any(|name| self.name().resolve(name) == *other.name())
     }
 

@@ -141,9 +141,8 @@ impl Cluster for Seat {
         });
         sealer.handle_unreached(second, unreached);
         let gateways = ledger.gateway_lives().map(|(name, it)| (name, Either::Right(it)));
-        let relieved = replica.measurements.survey(&ledger, |it| it.relieved_replicas());
-        let hosts = ledger.all_lives_until(|task| relieved.get(&task).copied());
-        sealer.seal((now, second), hosts.map(|(name, it)| (name, Either::Left(it))).chain(gateways))
+        let hosts = ledger.all_lives().map(|(name, it)| (name, Either::Left(it)));
+        sealer.seal((now, second), hosts.chain(gateways))
     }
 
     fn started(&self) -> BTreeMap<JobId, Vec<u64>> {

@@ -9,6 +9,7 @@ use std::{
     io::Write,
     os::unix::fs::OpenOptionsExt,
     path::PathBuf,
+    time::Duration,
 };
 
 use tailbound_client::{
@@ -19,6 +20,9 @@ use tailbound_client::{
 use super::Session;
 use crate::{failure::Outcome, terminal::warn};
 
+/// The command has failed already, and may have been told to end.
+const PATIENCE: Duration = Duration::from_secs(2);
+
 /// An `apply` has failed before it knew its jobs.
 pub async fn report_unread() -> Outcome {
     report(&Session::open(false)?, FailedApply { jobs: Vec::new() }).await;
@@ -26,10 +30,10 @@ pub async fn report_unread() -> Outcome {
 }
 
 pub async fn report(session: &Session, failed: FailedApply) {
-    match send(session, &failed).await {
+    match tokio::time::timeout(PATIENCE, send(session, &failed)).await {
         // A token that may not deploy may not roll back, and servers of release 0.6 keep no such note.
-        Ok(_) | Err(Error::Rejected { .. } | Error::Invalid(_)) => {}
-        Err(Error::Unavailable(_) | Error::Unknown { .. }) => {
+        Ok(Ok(_) | Err(Error::Rejected { .. } | Error::Invalid(_))) => {}
+        Ok(Err(Error::Unavailable(_) | Error::Unknown { .. })) | Err(_) => {
             let line = serde_json::to_string(&failed).expect("it is plain data") + "\n";
             let file =
                 fs::File::options().create(true).append(true).mode(0o600).open(path(session));

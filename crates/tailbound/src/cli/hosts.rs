@@ -24,7 +24,7 @@ use crate::{
 
 /// A wait with no `--timeout` gives up on a drain that stays blocked for this long. A replacement that has
 /// failed is tried on another host in that time.
-const BLOCKED_PATIENCE: Duration = Duration::from_secs(60);
+const BLOCKED_PATIENCE: Duration = Duration::from_secs(300);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -238,15 +238,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_drain_is_stuck_once_it_has_been_blocked_for_a_minute_with_no_progress() {
+    fn a_drain_is_stuck_once_it_has_been_blocked_for_five_minutes_with_no_progress() {
         let (stall, start) = (Stall::default(), Instant::now());
         for (second, tasks, is_blocked, is_stuck) in [
             (0, 2, false, false),
             (100, 2, true, false),
             (150, 1, true, false),
-            (200, 1, true, false),
-            (210, 1, false, false),
-            (211, 1, true, true),
+            (440, 1, true, false),
+            (450, 1, false, false),
+            (451, 1, true, true),
         ] {
             let blockers = Vec::from_iter(is_blocked.then(|| "web: no room".to_owned()));
             let now = start + Duration::from_secs(second);

@@ -75,6 +75,7 @@ impl Calls {
             Some((through, before)) => {
                 if report.through.since(through) > STALL {
                     self.whole_from = now;
+                    self.closing.iter_mut().for_each(|it| it.handle_stalled(through, now));
                 }
                 let used = report.cpu_time.saturating_sub(before);
                 self.cores = (self.cores(now) + used.div_duration_f64(CPU_AVERAGED), now);

@@ -12,6 +12,8 @@ pub(super) struct Closing {
     /// The middles of those seconds.
     busy: BTreeSet<Mono>,
     at: Option<Mono>,
+    /// When it last came out of a stall, in which its clients may have waited unseen.
+    stalled: Option<Mono>,
 }
 
 impl Closing {
@@ -24,6 +26,12 @@ impl Closing {
         }
         if self.busy.len() > BUSY_SECONDS {
             self.busy.pop_first();
+        }
+    }
+
+    pub fn handle_stalled(&mut self, from: Mono, until: Mono) {
+        if self.at.is_none_or(|at| from <= at) {
+            self.stalled = Some(until);
         }
     }
 
@@ -43,7 +51,7 @@ impl Closing {
         };
         let pauses = self.busy.iter().zip(self.busy.iter().skip(1)).map(|(a, b)| b.since(*a));
         let longest = pauses.max().unwrap_or(WINDOW);
-        self.busy.last().is_none_or(|last| at.since(*last) >= 2 * longest)
+        self.busy.last().copied().max(self.stalled).is_none_or(|last| at.since(last) >= 2 * longest)
     }
 }
 
@@ -60,4 +68,17 @@ fn a_gateway_was_left_if_its_clients_have_stayed_away_for_longer_than_they_used_
     assert_eq!([750, 1400].map(|it| was_left(&[10, 40, 70], it, None)), [false, true]);
     assert!(was_left(&[], 150, None) && was_left(&[10, 11, 19], 150, Some(200)));
     assert!(!was_left(&[10, 11], 155, Some(150)), "its last second may have had requests");
+}
+
+#[test]
+fn seconds_in_which_a_gateway_stood_still_do_not_show_that_its_clients_left() {
+    let at = |seconds: u64| Mono(seconds * 1_000_000_000);
+    let was_left = |closed| {
+        let mut closing = Closing::default();
+        (10..13).for_each(|second| closing.handle_requests(at(second)));
+        closing.handle_stalled(at(13), at(17));
+        closing.handle_closed(at(closed));
+        closing.was_left(None)
+    };
+    assert_eq!([17, 20].map(was_left), [false, true]);
 }

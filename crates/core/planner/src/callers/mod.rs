@@ -5,7 +5,6 @@
 
 mod dilution;
 mod proxies;
-mod relief;
 mod unanswered;
 mod verdict;
 

@@ -110,10 +110,6 @@ impl<'a> Survey<'a> {
         known.map(|id| self.ledger.host(*id)).filter(|host| host.has_router())
     }
 
-    pub(super) fn has_proxies(&self, job: &'a Job) -> bool {
-        !self.gateways(job).is_empty() || self.routers(job).next().is_some()
-    }
-
     /// Those that should be carrying its requests, and have not been heard for this `time`.
     fn unheard_proxies(&self, job: &'a Job, time: Duration) -> Vec<&'a HostName> {
         let gateways = self.gateways(job).into_iter().filter(|name| self.is_unheard(name, time));
@@ -129,8 +125,8 @@ impl<'a> Survey<'a> {
             matches!(task.phase, Some(Phase::Running { .. }))
                 && self.since(task.since.max(job.declared)) > SILENT
         };
-        let tasks = host.tasks.values().filter(|task| is_logged || is_due(task));
-        tasks.filter_map(|task| self.ledger.job(task.job)).any(|caller| caller.calls(job))
+        let mut tasks = host.tasks.values().filter(|task| is_logged || is_due(task));
+        tasks.any(|task| self.ledger.job(task.job).is_some_and(|it| it.task_calls(task, job)))
     }
 
     /// The routers and gateways that should be carrying the job's requests, and are silent.

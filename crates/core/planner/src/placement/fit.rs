@@ -435,12 +435,15 @@ impl<'a> Survey<'a> {
         need: Resources,
         mut free: Resources,
     ) -> Result<Resources, Miss<'a>> {
-        if urgency == Urgency::Owed
-            && (job.blocked.is_some() || job.rollout == Rollout::RollingBack)
+        let mut held = self.ledger.held_room(host, job.id).peekable();
+        let is_short = || job.blocked.is_some() && !self.only_leaves_drains(job);
+        if held.peek().is_some()
+            && urgency == Urgency::Owed
+            && (job.rollout == Rollout::RollingBack || is_short())
         {
             return Ok(free);
         }
-        for (job, room) in self.ledger.held_room(host, job.id) {
+        for (job, room) in held {
             free -= room;
             if !need.fits(free) {
                 let lacks = if need.cpu > free.cpu { Obstacle::Cpu } else { Obstacle::Memory };
@@ -448,6 +451,12 @@ impl<'a> Survey<'a> {
             }
         }
         Ok(free)
+    }
+
+    /// Whether it has a replica on a draining host, and none on a lost one. That replica serves on, so it can wait.
+    fn only_leaves_drains(&self, job: &Job) -> bool {
+        let hosts = || self.ledger.tasks_of(job).map(|(_, host)| host);
+        hosts().any(|it| it.draining) && hosts().all(|it| it.standing == Standing::Present)
     }
 
     /// The CPU that other jobs' tasks use beyond their reservations, now or at their promised

@@ -151,7 +151,16 @@ impl Roster<'_> {
                 let step = if replica.is_ready() { Step::Vacate } else { Step::Retire };
                 (is_useless || self.is_long_down(survey, replica) || take_turn()).then_some(step)
             }
-            (_, Some(holder)) => (proven(holder) || is_useless).then_some(Step::Retire),
+            (_, Some(holder)) => {
+                // A best-effort successor may be waiting for a lock that this one holds.
+                let has_waited = reason == Reason::Draining
+                    && !task.class.is_committed()
+                    && survey
+                        .ledger
+                        .replacement(task)
+                        .is_some_and(|it| survey.since(it.since) > deadline(self.job));
+                (proven(holder) || is_useless || has_waited).then_some(Step::Retire)
+            }
         }
     }
 

@@ -22,19 +22,23 @@ impl<'a> Survey<'a> {
         let moved = steps.fold(job.declared.max(self.ledger.course(job).vacated), Steady::max);
         let patience = PATIENCE + job.spec().template.warmup;
         (is_rolling && self.since(moved) > patience).then_some(())?;
-        let obstacle = Roster::new(self, job).obstacle(self)?;
+        let obstacle = Roster::new(self, job).obstacle(self, |_| true)?;
         Some(format!("it has been blocked for {} s: {obstacle}", patience.as_secs()))
     }
 }
 
 impl Roster<'_> {
-    /// An empty place, or a replica that is down and so uses up the job's turns.
-    pub(super) fn obstacle(&self, survey: &Survey) -> Option<String> {
+    /// An empty place, or a replica that `matters` and is down, and so uses up the job's turns.
+    pub(super) fn obstacle(
+        &self,
+        survey: &Survey,
+        matters: impl Fn(&Replica) -> bool,
+    ) -> Option<String> {
         let is_empty = self.holders.iter().any(Option::is_none);
         let queued =
             self.job.queue().next().map(|it| format!("replica {} waits for a host", it.index));
         let outgoing = self.outgoing().map(|(it, _)| it);
-        let down = self.filled().chain(outgoing).find_map(|replica| {
+        let down = self.filled().chain(outgoing).filter(|it| matters(it)).find_map(|replica| {
             let Replica { task, host, .. } = replica;
             let (id, name) = (task.id, host.name());
             if host.missed.is_some() && !is_heard(survey, replica) {

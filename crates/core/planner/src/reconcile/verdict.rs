@@ -406,6 +406,14 @@ impl Roster<'_> {
             Verdict::Failed(evidence) => Some(evidence),
             Verdict::Proven | Verdict::Pending => None,
         });
-        failed.or_else(|| self.obstacle(survey))
+        // A successor that starts first needs no turn.
+        let matters = |replica: &Replica| {
+            self.job.spec().stops_first()
+                || survey
+                    .ledger
+                    .replacements(self.job)
+                    .any(|(old, _)| old.index == replica.task.index)
+        };
+        failed.or_else(|| self.obstacle(survey, matters))
     }
 }

@@ -379,30 +379,6 @@ fn a_gateway_that_its_clients_have_left_is_not_missed_unless_it_was_the_last() {
 }
 
 #[test]
-fn a_lost_replica_need_not_report_once_it_is_replaced_and_proxies_carry_every_request() {
-    let (mut world, [one, _]) = exposed(LATEST);
-    let world = &mut world;
-    let relieved = |world: &mut World, requests| {
-        for _ in 0..4 {
-            let counts = CallCounts { requests, ..CallCounts::default() };
-            let stats = Caller { id: CallerId(0), reach: Reach::Reached, counts }.into();
-            let services = [(world.job("web").id, stats)].into();
-            hear(world, CallReport { services, ..CallReport::default() });
-            heard_from(world, 1, &[&one]);
-        }
-        Vec::from_iter(world.survey().relieved_replicas().into_keys())
-    };
-    world.register(7, 8.0, 1);
-    let (lost, all) = (world.tasks("web").remove(0), 3 * u64::from(HEALTHY.requests));
-    world.silent.insert(world.ledger.host(lost.host).name().to_string());
-    assert_eq!(relieved(world, all), []);
-    world.run(60);
-    assert_eq!([all, all / 3].map(|it| relieved(world, it)), [vec![lost.id], vec![]]);
-    let ended = world.ledger.all_lives_until(|task| (task == lost.id).then_some(1));
-    assert_eq!(ended.flat_map(|it| it.1).filter(|life| life.seconds.end == u64::MAX).count(), 3);
-}
-
-#[test]
 fn a_silent_gateway_is_shown_but_not_logged_while_older_servers_remain() {
     let (mut world, [one, _]) = exposed(2);
     heard_from(&mut world, 2, &[&one]);
@@ -410,9 +386,9 @@ fn a_silent_gateway_is_shown_but_not_logged_while_older_servers_remain() {
     assert_eq!(world.job("web").silent_proxies(), []);
 }
 
-#[test]
-fn a_silent_router_matters_while_its_host_has_a_caller_and_by_its_share() {
-    let world = &mut World::new(100, 8.0);
+/// `web` serves on hosts that have routers.
+fn routed(hosts: u32) -> World {
+    let mut world = World::new(hosts, 8.0);
     for host in Vec::from_iter(world.ledger.hosts_after("").map(|it| (*it.hello).clone())) {
         let (router_port, incarnation) = (1, tailbound_model::Incarnation(host.incarnation.0 + 1));
         let hello = tailbound_wire::Hello { router_port, incarnation, ..host };
@@ -422,6 +398,28 @@ fn a_silent_router_matters_while_its_host_has_a_caller_and_by_its_share() {
     world.programs.insert("web", HEALTHY);
     world.accept(WEB);
     world.run(60);
+    world
+}
+
+#[test]
+fn a_router_is_not_missed_for_a_task_whose_own_version_calls_nothing() {
+    let world = &mut routed(4);
+    world.programs.insert("told", crate::turns::TOLD);
+    world.accept("front idle; class = 'reserved'; replicas = 4");
+    world.run(30);
+    world.accept("front told; class = 'reserved'; replicas = 4; calls = ['web']");
+    world.run(2);
+    let front = world.job("front");
+    let new = world.ledger.tasks_of(front).filter(|(task, _)| front.is_current(task));
+    let calling = Vec::from_iter(new.map(|(_, host)| host.name().clone()));
+    assert!((1..4).contains(&calling.len()));
+    assert_eq!(heard_from(world, 9, &Vec::from_iter(&calling)).0, PromiseState::Holding);
+    assert_eq!(heard_from(world, 9, &[]).0, PromiseState::AtRisk);
+}
+
+#[test]
+fn a_silent_router_matters_while_its_host_has_a_caller_and_by_its_share() {
+    let world = &mut routed(100);
     world.accept("front idle; calls = ['web']; every_host = true");
     let all = Vec::from_iter(world.ledger.hosts_after("").map(|it| it.name().clone()));
     let router = &all[0];

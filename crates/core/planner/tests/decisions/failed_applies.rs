@@ -68,6 +68,15 @@ fn a_rollback_after_an_apply_that_made_no_version_must_name_one() {
 }
 
 #[test]
+fn a_failed_apply_that_changed_only_the_count_leaves_no_deploy_to_undo() {
+    let mut world = after_two_deploys();
+    world.accept(&web("two").replace("replicas = 4", "replicas = 3"));
+    ask(&mut world, "ci", failed(&[(Some(3), true)]));
+    assert_names_the_command(ask(&mut world, "ci", back(None)));
+    assert_eq!(program(&world), "two");
+}
+
+#[test]
 fn an_unreadable_file_holds_up_only_its_own_tokens_rollback() {
     let mut world = after_two_deploys();
     ask(&mut world, "laptop", failed(&[]));

@@ -24,6 +24,31 @@ fn a_drained_best_effort_replica_serves_until_its_successor_does() {
 }
 
 #[test]
+fn one_whose_successor_waits_for_it_stops_at_the_deadline() {
+    let mut world = serving(2, "replicas = 1");
+    let host = world.ready("web").remove(0);
+    world.programs.insert("v1", TOLD);
+    drain(&mut world, &host);
+    world.run(150);
+    assert!(world.host(&host).tasks.is_empty());
+}
+
+#[test]
+fn a_replica_that_is_down_elsewhere_blocks_no_drain_that_starts_first() {
+    let fields = "class = 'reserved'; replace = 'start-first'; replicas = 2; warmup = '5m'";
+    let mut world = serving(3, fields);
+    let [leaver, sick] = <[_; 2]>::try_from(world.tasks("web")).unwrap();
+    let host = world.ledger.host(leaver.host).name().to_string();
+    world.programs.insert("v1", TOLD);
+    tell(&mut world, &sick, false, 0);
+    world.run(400);
+    drain(&mut world, &host);
+    world.run(30);
+    assert_eq!(world.tasks("web").len(), 3);
+    assert_eq!(world.survey().drain_blockers(world.host(&host)), []);
+}
+
+#[test]
 fn one_whose_successor_finds_no_room_stops_all_the_same_unless_the_drain_is_called_off() {
     for is_called_off in [false, true] {
         let mut world = serving(1, "replicas = 3; memory = '2GiB'");

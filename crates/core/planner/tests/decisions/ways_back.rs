@@ -62,6 +62,19 @@ fn held_room_is_named_is_lent_to_best_effort_work_and_is_free_after_the_trial_or
 }
 
 #[test]
+fn a_drain_gets_no_held_room_until_its_host_is_lost() {
+    let mut world = shrunk(2, "require = { host = 'h1' }");
+    world.accept(OTHER);
+    world.run(10);
+    crate::turns::drain(&mut world, "h2");
+    world.run(40);
+    assert_eq!(world.ready("other"), ["h2"]);
+    world.silent.insert("h2".into());
+    world.run(40);
+    assert_eq!(world.ready("other"), ["h1"]);
+}
+
+#[test]
 fn another_jobs_deploy_gets_no_held_room_but_its_lost_replica_does() {
     let mut world = shrunk(2, "require = { host = 'h1' }");
     world.accept(OTHER);
