@@ -1,4 +1,4 @@
-"""A founder that is put back on a disk from when it served alone acknowledges a write, which the cluster never gets.
+"""A founder that is rebooted on a disk from when it served alone acknowledges a write, which the cluster never gets.
 `--control`: it keeps its own disk."""
 
 import shutil
@@ -17,10 +17,11 @@ def case(c):
         c.join_token(name)
         c.start(name)
     c.settle()
-    until(lambda: c.cli("cluster", "members", check=False).returncode == 0, 40, "three whole servers")
+    c.healthy()
     c.stop(*c.servers)
     if not CONTROL:
         c.dirs["s1"] = old
+    c.empty_shm()
     c.start("s1")
     made = c.token_from("s1")
     say("acknowledged alone:", bool(made))

@@ -1,4 +1,4 @@
-"""A copy of the only server's folder, started elsewhere while the original is down, acknowledges a write that the original never gets.
+"""A copy of the only server's folder, started on another machine while the original is down, acknowledges a write that the original never gets.
 `--control`: the original keeps running."""
 
 import shutil
@@ -14,9 +14,11 @@ def case(c):
         c.start("s1")
         c.settle()
     c.names["s2"] = "s1"
+    c.empty_shm()
     c.start("s2")
     made = c.token_from("s2")
     c.stop("s1", "s2")
+    c.unmount("/dev/shm")
     c.start("s1")
     c.settle()
     if made and c.api("GET", "/v1/jobs", token=made)[0] == 401:
