@@ -1,11 +1,15 @@
 # YL-16: Discovery answers a malformed `jobs=` with an empty list
 
-**Found by** a model tester, in release 0.6.0.
+**Found by** a model tester, at 5d7a47e3.
 
-`jobs=checkout search`, or `checkout;search`.
+**Trigger.** `jobs=checkout search`, or `checkout;search`.
 
-200, with no service and no target.
+**Expected.** 400, on which Traefik and Prometheus keep their last list.
 
-**Cause.** `node/server/src/routes/discovery.rs:141` drops the names that it cannot parse. This was read from the code.
+**What happened.** 200, with no service and no target.
 
-**Open.**
+**Runs.** 3 of 3, and the control passed.
+
+**Cause,** from reading the code. `node/server/src/routes/discovery.rs:141` drops the names that it cannot parse.
+
+**Open.** [Its test](../../tests/known-bugs/moves/yl-16-discovery-ignores-a-malformed-list.py) is expected to fail.

@@ -1,11 +1,15 @@
 # YL-5: Traefik cannot reach a gRPC job
 
-**Found by** a model tester, in release 0.6.0.
+**Found by** a model tester, at 5d7a47e3.
 
-Traefik is set up as in the manual, in front of a job with `protocol = "grpc"`.
+**Trigger.** Traefik is set up as in the manual, in front of a job with `protocol = "grpc"`.
 
-All 20 calls failed with 500 or 502.
+**Expected.** The service's URLs have `h2c://`, with which the control's calls all pass.
 
-**Cause.** `node/server/src/routes/discovery.rs:123` always writes `http://`. This was read from the code.
+**What happened.** All 20 calls failed with 500 or 502.
 
-**Open.**
+**Runs.** 3 of 3, and the control passed.
+
+**Cause,** from reading the code. `node/server/src/routes/discovery.rs:123` always writes `http://`.
+
+**Open.** [Its test](../../tests/known-bugs/moves/yl-5-traefik-cannot-reach-grpc.py) is expected to fail.

@@ -1,10 +1,19 @@
-# YR-1: beside a dead server, one wrong clock of three becomes fleet time
+# YR-1: Ten minutes after one server of three dies, another's wrong clock becomes its fleet time
 
 **Found by** a model tester, at 5d7a47e3.
 
-**How it showed.** One server's clock was an hour off, which moved nothing. Ten minutes after another server died, the first went by its own clock.
-Behind, it let an expired admin token download a backup and, as leader, make a lasting token. Ahead, it refused a valid token and ran a schedule 35 minutes early. It showed in 4 of 4 runs.
+**Trigger.** One server's clock is an hour off, which moves nothing. Another server is killed, and stays down.
 
-**Cause.** `FleetClock` forgets a silent server after `MEMORY`, and `median` breaks the tie of two by the node's own clock. `is_agreed` is never cleared, so `after` skips its check against the log's last time.
+**Expected.** Fleet time stays, and an expired token gets 401.
 
-Open.
+**What happened.** After 600 s the server went by its own clock.
+- Behind, as leader: **an expired admin token downloaded a backup, and made a lasting admin token.** The other server answered `/latency` with 503, and the leader gave a coverage of 0.
+- Behind, as follower (`--follower`): the expired token downloaded a backup there. The leader refused its write.
+- Ahead, as leader (`--ahead`): a valid token got 401, a scheduled job ran 35 minutes early, and `report` said `unknown` at 15% coverage.
+- Time came right when the third server returned.
+
+**Runs.** 4 of 4 (two behind, one of each other), and 1 of 1 control passed. Each takes 12 minutes.
+
+**Cause,** from reading the code. `core/feed/src/clock.rs:279` forgets a silent server after `MEMORY`. `median` (`:361`) then breaks the tie of two by the node's own clock. `is_agreed` (`:312`) is never cleared, so `after` (`:194`) skips its check against the log's last time.
+
+**Open.** [Its test](../../tests/known-bugs/moves/yr-1-one-wrong-clock-beside-a-dead-server.py) is expected to fail.

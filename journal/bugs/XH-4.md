@@ -1,0 +1,13 @@
+# XH-4: Ended batch jobs' images block a host for guaranteed work
+
+**Found by** a model tester, at 5d7a47e3.
+
+**Trigger.** A batch job runs three versions, each with its own tag as the manual advises, and ends.
+
+**Expected.** A batch job's pull leaves the reserve, or its idle images go, as idle downloads do.
+
+**What happened.** The host stayed `blocked` with no task on it. A guaranteed job was refused for all of 35 s. 2 of 2 runs showed it. With `fetch` it started (1 control).
+
+**Cause,** from reading the code. `DiskWatch::relieve` (`disk_watch.rs`) frees logs, downloads and tasks, and no images.
+
+**Open.** [Its test](../../tests/known-bugs/moves/xh-4-old-batch-images-block-the-host.py) is expected to fail.
