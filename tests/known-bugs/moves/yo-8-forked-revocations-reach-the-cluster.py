@@ -17,6 +17,11 @@ TOKEN = "--token" in sys.argv
 
 
 def case(c):
+    def revoke_alone(*words):
+        """With no relay to store it, the revocation is in force although the command fails."""
+        done = c.cli(*words, via=["s1"], check=False)
+        assert done.returncode == 0 or "in force" in done.text, done.text
+
     c.up(relays=0 if TOKEN else 1, hosts=0 if TOKEN else 1)
     token = c.cli("token", "create", "leaked", "--role", "admin").stdout.strip()
     c.stop("s1")
@@ -43,10 +48,10 @@ def case(c):
     if not CONTROL and TOKEN:
         for i in range(150):
             c.cli("token", "create", f"t{i}", "--role", "reader", via=["s1"])
-        c.cli("token", "revoke", "t0", via=["s1"])
+        revoke_alone("token", "revoke", "t0")
     elif not CONTROL:
         say(c.cli("hosts", check=False, via=["s1"]).text[-200:])
-        c.cli("revoke", "relay", "r1", via=["s1"])
+        revoke_alone("revoke", "relay", "r1")
     for name in reversed(others):
         c.start(name)
         time.sleep(2)
