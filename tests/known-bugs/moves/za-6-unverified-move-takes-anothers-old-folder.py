@@ -38,7 +38,7 @@ def case(c):
     (c.root / "volumes" / to).mkdir(exist_ok=True)
     subprocess.run(["cp", "-a", one["path"], c.root / "volumes" / to / pathlib.Path(zero["path"]).name], check=True)
     c.cli("volume", "move", "db", "--replica", 0, "--to", to, "--unverified")
-    c.apply(job)
+    until(lambda: c.apply(job, check=False).returncode == 0, 30, "the restarted hosts to take the job", 1)
     until(lambda: len(replicas(c)) == 2, 12)
     say(c.cli("status", "db").text)
     return "; ".join(f"replica {i} is ready with {k}" for i, p in replicas(c).items() if (k := ask(p, "all")) != f"key-of-{i}")
