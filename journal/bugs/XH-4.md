@@ -10,4 +10,6 @@
 
 **Cause,** from reading the code. `DiskWatch::relieve` (`disk_watch.rs`) frees logs, downloads and tasks, and no images.
 
-**Open.** [Its test](../../tests/known-bugs/moves/xh-4-old-batch-images-block-the-host.py) is expected to fail.
+**Fixed in part.** A pull now ends before it takes the disk's reserve, so the host is no longer blocked, and the guaranteed job starts.
+
+**Open.** The old images still stay, so the third version cannot start. [Its test](../../tests/known-bugs/moves/xh-4-old-batch-images-block-the-host.py) is expected to fail.

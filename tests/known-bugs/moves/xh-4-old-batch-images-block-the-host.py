@@ -1,13 +1,11 @@
-"""XH-4: the images of batch jobs that have ended fill the disk for good, and guaranteed work cannot start.
+"""XH-4: the images of batch jobs that have ended stay on the disk for good, so a later version cannot start.
 
-A batch job runs three versions, each with its own tag, as the manual advises. Then it is stopped, and a guaranteed job is applied.
+A batch job runs three versions, each with its own tag, as the manual advises.
 `--control` brings as many bytes with `fetch`.
 """
 
-import time
-
-from downloads import Source, free, own_podman, small_disk, web_job
-from lib import CONTROL, CannotJudge, main, say, until
+from downloads import Source, free, own_podman, small_disk
+from lib import CONTROL, CannotJudge, main, say
 
 
 def case(c):
@@ -21,13 +19,8 @@ def case(c):
         say(f"version {tag} exits with {done.returncode}, and {free(disk)} MiB are free")
         if tag == "1" and done.returncode:
             raise CannotJudge(done.text)
-    c.cli("stop", "etl", check=False)
-    time.sleep(6)
-    answers = []
-    runs = until(lambda: answers.append(c.apply(web_job(), check=False)) or c.ports("web"), 35, step=2)
-    say(f"{free(disk)} MiB are free\n", answers[-1].text, "\n", c.cli("hosts").text)
-    if not runs:
-        return "with no batch task left, a guaranteed job cannot start, because the batch job's old images hold the disk"
+    if done.returncode:
+        return f"the third version cannot start, because the images of the first two hold the disk: {done.text}"
 
 
 main(case)
