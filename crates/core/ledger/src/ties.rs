@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tailbound_model::{HostName, JobId, JobRef};
+use tailbound_model::{HostName, JobId, JobRef, Template};
 use tailbound_wire::Reliance;
 
-use crate::{Event, EventKind, Job, Ledger, Steady, Task};
+use crate::{Event, EventKind, Job, Ledger, Steady};
 
 /// A promise reaches this many calls deep, and this many jobs, nearest first.
 const MAX_DEPTH: usize = 4;
@@ -55,9 +55,14 @@ impl Job {
         self.ties.as_ref()?.fanout.get(&to).copied()
     }
 
-    /// Whether the version that `task` runs has `other` in `calls`.
-    pub fn task_calls(&self, task: &Task, other: &Job) -> bool {
-        let mut names = self.template_of(task).calling.calls.iter();
+    /// Whether its file has `other` in `calls`.
+    pub fn calls(&self, other: &Job) -> bool {
+        self.calls_in(&self.spec().template, other)
+    }
+
+    /// The same for any of its templates.
+    pub fn calls_in(&self, template: &Template, other: &Job) -> bool {
+        let mut names = template.calling.calls.iter();
         names.any(|name| self.name().resolve(name) == *other.name())
     }
 

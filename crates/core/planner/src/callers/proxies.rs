@@ -126,7 +126,9 @@ impl<'a> Survey<'a> {
                 && self.since(task.since.max(job.declared)) > SILENT
         };
         let mut tasks = host.tasks.values().filter(|task| is_logged || is_due(task));
-        tasks.any(|task| self.ledger.job(task.job).is_some_and(|it| it.task_calls(task, job)))
+        tasks.any(|task| {
+            self.ledger.job(task.job).is_some_and(|it| it.calls_in(it.template_of(task), job))
+        })
     }
 
     /// The routers and gateways that should be carrying the job's requests, and are silent.

@@ -435,9 +435,9 @@ impl<'a> Survey<'a> {
         need: Resources,
         mut free: Resources,
     ) -> Result<Resources, Miss<'a>> {
-        let mut held = self.ledger.held_room(host, job.id).peekable();
+        let held = self.ledger.held_room(host, job.id);
         let is_short = || job.blocked.is_some() && !self.only_leaves_drains(job);
-        if held.peek().is_some()
+        if !held.is_empty()
             && urgency == Urgency::Owed
             && (job.rollout == Rollout::RollingBack || is_short())
         {
