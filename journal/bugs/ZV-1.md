@@ -1,0 +1,9 @@
+# ZV-1: a hung gateway that was stopped was taken to have been drained
+
+**Found by** a model tester.
+
+**How it showed.** One of two busy gateways was paused for 4 s, and then got SIGTERM and SIGCONT. Half of all requests were refused from then on, and the promise read `holding` and `kept`. Release 0.6.0 read `at_risk`.
+
+**Cause.** `Closing::was_left` takes seconds in which no request ended for seconds without clients, even if the process stood still.
+
+Open.

@@ -1,0 +1,9 @@
+# ZV-3: a rollout that added `calls` put the callee at risk
+
+**Found by** a model tester.
+
+**How it showed.** A job on three hosts got a version that calls a healthy service. That service read `at_risk`, with silent routers, during the rollout. Release 0.6.0 read `holding`.
+
+**Cause.** `Proxies::index` and `has_caller` read the caller's current spec for tasks of every version. A router whose tasks call nothing sends no report.
+
+Open.
