@@ -8,4 +8,4 @@ The old tenant's program started, under the revoked token's name, and read the n
 
 **Cause.** The check of `TeamChange::Remove` (`core/ledger/src/teams.rs:187` to `201`) does not look at waiting versions. This was read from the code.
 
-**Open.**
+**Fix.** A version that waits is now a numbered version of its job, with the runs that it awaits. See [the essay](../versions-and-runs.md).

@@ -8,4 +8,4 @@ Builds 1 and 2 have rolled out. Build 3 is applied with its migration. The migra
 
 **Cause.** `core/planner/src/deferred.rs:38` plans an ordinary rollback, and line 52 only adds the drop to it. A waiting or dropped version is no deploy to `rollback_target`. This was read from the code.
 
-**Open.**
+**Fix.** A version that waits is now a numbered version of its job, with the runs that it awaits. See [the essay](../versions-and-runs.md).

@@ -8,4 +8,4 @@ Its event said "waits for run 2 of migrate". Run 2 was stopped, and the version 
 
 **Cause.** `turn_of` (`core/ledger/src/deferred.rs:136`) asks for the latest runs anew at each look. `Deferred` does not store the runs that it awaits. This was read from the code.
 
-**Open.**
+**Fix.** A version that waits is now a numbered version of its job, with the runs that it awaits. See [the essay](../versions-and-runs.md).

@@ -8,4 +8,4 @@ It said only `stopped`, as did `GET /v1/jobs/web`, while the list said `pending`
 
 **Cause.** `node/server/src/routes/jobs.rs:72` revives the old record before `deferred::first` looks, and the list does not. This was read from the code.
 
-**Open.**
+**Fix.** A version that waits is now a numbered version of its job, with the runs that it awaits. See [the essay](../versions-and-runs.md).

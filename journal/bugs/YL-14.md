@@ -8,4 +8,4 @@ Exit 0, with "web version 1 is rolled out". `status` knew that the new version w
 
 **Cause.** `node/server/src/routes/outcome.rs:28` heeds a deferred version only while it still waits. This was read from the code.
 
-**Open.**
+**Fix.** A version that waits is now a numbered version of its job, with the runs that it awaits. See [the essay](../versions-and-runs.md).

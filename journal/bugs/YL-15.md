@@ -8,4 +8,4 @@ The last run of the job in the service's `after` has failed.
 
 **Cause.** `plans.rs` plans `without_waiting`, which also skips the refusals in `must_wait` (`core/planner/src/deferred.rs:43`). This was read from the code.
 
-**Open.**
+**Fix.** A version that waits is now a numbered version of its job, with the runs that it awaits. See [the essay](../versions-and-runs.md).

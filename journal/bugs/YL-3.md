@@ -8,4 +8,4 @@ Both exited with 0. The first build never ran, is not in `history`, and no event
 
 **Cause.** `core/planner/src/admit.rs:104` compares only `current.version`, which a waiting version does not move. `defer` (`core/ledger/src/deferred.rs:175`) overwrites the earlier one. This was read from the code.
 
-**Open.**
+**Fix.** A version that waits is now a numbered version of its job, with the runs that it awaits. See [the essay](../versions-and-runs.md).

@@ -8,4 +8,4 @@ It passed. The migration ran, and the version was then dropped. By hand, another
 
 **Cause.** `core/ledger/src/apply/access.rs:64` looks at jobs, and not at waiting versions. This was read from the code.
 
-**Open.**
+**Fix.** A version that waits is now a numbered version of its job, with the runs that it awaits. See [the essay](../versions-and-runs.md).

@@ -8,4 +8,4 @@ A token is revoked during its `GET /v1/events?wait=60`. Someone runs `exec` 10 s
 
 **Cause.** `node/server/src/routes/events.rs:43` reads later ledgers without checking the token again. By the code, watches of endpoints do the same. This was read from the code.
 
-**Open.**
+**Fix.** A long poll checks its token again before it answers.

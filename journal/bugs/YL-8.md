@@ -8,4 +8,4 @@ The version rolled out, and `wait` exited with 0. The handshake then failed. `st
 
 **Cause.** Both checks are in the API's handlers (`node/server/src/routes/gateways.rs:70` and `77`). The second sees only routes in force, and the release (`core/planner/src/deferred.rs:95`) does not repeat the first. This was read from the code.
 
-**Open.**
+**Fix.** A version that waits is now a numbered version of its job, with the runs that it awaits. See [the essay](../versions-and-runs.md).

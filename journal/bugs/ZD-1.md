@@ -6,4 +6,6 @@
 
 **Cause.** `without_held_room` exempts any owed replica of a blocked job. A drain's move is owed, and its first refusal blocks the job.
 
-Open.
+**Fix.** A job that only has to leave a draining host gets no held room.
+
+**Test.** `ways_back::a_drain_gets_no_held_room_until_its_host_is_lost`.

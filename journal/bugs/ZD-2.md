@@ -6,4 +6,6 @@
 
 **Cause.** The fix of LST-5 gives up only on a successor that is queued. One that is placed is awaited with no limit, and is not tried on another host.
 
-Open.
+**Fix.** The old replica stops once its successor has had a rollout's deadline. A singleton is so drained more slowly than in 0.6.0, and serves meanwhile.
+
+**Test.** `stalls::one_whose_successor_waits_for_it_stops_at_the_deadline`.

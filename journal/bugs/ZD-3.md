@@ -6,4 +6,6 @@
 
 **Cause.** `obstacle` names any replica that is down, though a start-first drain needs no turn.
 
-Open.
+**Fix.** Only a job that stops first is blocked by a replica in another place.
+
+**Test.** `stalls::a_replica_that_is_down_elsewhere_blocks_no_drain_that_starts_first`.

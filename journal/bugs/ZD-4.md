@@ -6,4 +6,6 @@
 
 **Cause.** The fix of DEP-6 moves a successor that is merely late, and the command's patience ends before the second start does.
 
-Open.
+**Fix.** Half of it. The wait bears a blocked drain for five minutes, as it does a rollout. A late successor is still begun again elsewhere, once.
+
+**Test.** `a_drain_is_stuck_once_it_has_been_blocked_for_five_minutes_with_no_progress`.

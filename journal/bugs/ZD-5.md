@@ -6,4 +6,6 @@
 
 **Cause.** `has_deploy_of` takes any new version for one that a rollback would undo, but a rollback skips one that changes only the count.
 
-Open.
+**Fix.** A version that changed only the count is no deploy to undo, so the rollback must name its version.
+
+**Test.** `failed_applies::a_failed_apply_that_changed_only_the_count_leaves_no_deploy_to_undo`.

@@ -6,4 +6,4 @@
 
 **Cause.** The report of a failed apply has the client's whole patience, and SIGTERM is caught meanwhile.
 
-Open.
+**Fix.** The note gets 2 s, and then waits in its file. No test of the project covers the time.

@@ -6,8 +6,6 @@
 
 **Cause.** `settle_unclaimed` counts an answer that follows the client's close as good if it is in time, though the close is what brought it. A proxy leaves a request that is not idempotent to the host.
 
-**State.**
-
 **Fix.** An answer that follows its client's leaving is never good.
 
 **Test.** `connections::a_request_that_its_client_left_is_told_of_once_whatever_the_service_does_next`, and `hedges::every_request_that_begins_ends_in_one_count`.

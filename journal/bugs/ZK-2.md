@@ -6,8 +6,6 @@
 
 **Cause.** Where spans count, the meter drops `Left` exchanges, and a proxy assumes that the host counts them.
 
-**State.**
-
 **Fix.** One function counts the requests that clients leave, whichever source counts the others.
 
 **Test.** `meter::a_request_whose_client_left_in_time_is_unknown_and_does_not_count_by_its_span`.

@@ -6,8 +6,6 @@
 
 **Cause.** The host books such a request as unseen, which lowers coverage, and the bound takes missing coverage at more than its face value. A proxy books it as unread.
 
-**State.**
-
 **Fix.** Hosts book such a request as proxies do, as unread, which leaves coverage alone.
 
 **Test.** The same as for [ZK-2](ZK-2.md).

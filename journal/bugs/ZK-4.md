@@ -6,8 +6,6 @@
 
 **Cause.** The service closes in answer to the client's close. The port takes that for the client's leaving only if no reply has begun.
 
-**State.**
-
 **Fix.** A reply that is cut short after its client has closed, within the target, is unknown and not failed. It cannot be good, since a reply that hangs after its head leaves the same packets.
 
 **Test.** The same as for [ZK-1](ZK-1.md).

@@ -6,8 +6,6 @@
 
 **Cause.** A route outranks the image's usual port, and only `http://` has a default port to compare.
 
-**State.**
-
 **Fix.** A URL with no port means its scheme's. If the scheme is not known and the job has several ports, the address is marked `to fix`.
 
 **Test.** `kubernetes::a_route_reaches_the_port_that_it_names_or_is_left_out`.

@@ -6,8 +6,6 @@
 
 **Cause.** `tells_cost` goes by failures and misses, and unknown requests are neither.
 
-**State.**
-
 **Fix.** Windows with too many unknown requests lower no cost either.
 
 **Test.** `sizing::an_outage_of_a_dependency_makes_no_request_cheaper`.

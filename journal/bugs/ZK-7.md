@@ -6,6 +6,4 @@
 
 **Cause.** `tells_cost` does not ask whether errors can be seen.
 
-**State.**
-
 **Open.** Inside TLS, an error and a cheaper request leave the same packets. A rule that such a service never gets cheaper would also keep the size of its cold start, and was not tried. The promise reads `unmeasured` throughout.

@@ -6,4 +6,6 @@
 
 **Cause.** `Closing::was_left` takes seconds in which no request ended for seconds without clients, even if the process stood still.
 
-Open.
+**Fix.** A gateway has been left only if it was idle for long enough after its last stall too.
+
+**Test.** `seconds_in_which_a_gateway_stood_still_do_not_show_that_its_clients_left`.

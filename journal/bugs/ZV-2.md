@@ -6,4 +6,4 @@
 
 **Cause.** `is_proxied` compares the proxies' rate with the replicas' latest counts, which lack the clients that are stuck on the lost replica.
 
-Open.
+**Fix.** The rule is deleted, since no count can show that nobody still calls the old address. A lost replica lowers coverage until `host forget`, as in 0.6.0.

@@ -6,4 +6,6 @@
 
 **Cause.** `Proxies::index` and `has_caller` read the caller's current spec for tasks of every version. A router whose tasks call nothing sends no report.
 
-Open.
+**Fix.** A router is expected for what each task's own version calls.
+
+**Test.** `callers::a_router_is_not_missed_for_a_task_whose_own_version_calls_nothing`.
