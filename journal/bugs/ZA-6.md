@@ -6,4 +6,4 @@
 
 **Cause.** `take_copy` ignores a foreign seal that has no name.
 
-Open.
+**Fix.** A move refuses a foreign seal, with or without a name.

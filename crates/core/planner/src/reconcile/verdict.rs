@@ -401,11 +401,6 @@ impl Roster<'_> {
 
     /// What keeps the job's replacements from ending by themselves.
     pub(super) fn hindrance(&self, survey: &Survey) -> Option<String> {
-        let mut started = self.filled().filter(|it| it.task.intent == Intent::Run);
-        let failed = started.find_map(|it| match self.verdict(survey, it) {
-            Verdict::Failed(evidence) => Some(evidence),
-            Verdict::Proven | Verdict::Pending => None,
-        });
         // A successor that starts first needs no turn.
         let matters = |replica: &Replica| {
             self.job.spec().stops_first()
@@ -414,6 +409,11 @@ impl Roster<'_> {
                     .replacements(self.job)
                     .any(|(old, _)| old.index == replica.task.index)
         };
+        let mut started = self.filled().filter(|it| it.task.intent == Intent::Run && matters(it));
+        let failed = started.find_map(|it| match self.verdict(survey, it) {
+            Verdict::Failed(evidence) => Some(evidence),
+            Verdict::Proven | Verdict::Pending => None,
+        });
         failed.or_else(|| self.obstacle(survey, matters))
     }
 }

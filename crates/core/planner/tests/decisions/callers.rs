@@ -407,13 +407,15 @@ fn a_router_is_not_missed_for_a_task_whose_own_version_calls_nothing() {
     world.programs.insert("told", crate::turns::TOLD);
     world.accept("front idle; class = 'reserved'; replicas = 4");
     world.run(30);
-    world.accept("front told; class = 'reserved'; replicas = 4; calls = ['web']");
-    world.run(2);
-    let front = world.job("front");
-    let new = world.ledger.tasks_of(front).filter(|(task, _)| front.is_current(task));
-    let calling = Vec::from_iter(new.map(|(_, host)| host.name().clone()));
-    assert!((1..4).contains(&calling.len()));
-    assert_eq!(heard_from(world, 9, &Vec::from_iter(&calling)).0, PromiseState::Holding);
+    world.accept(
+        "front told; class = 'reserved'; replicas = 4; replace = 'start-first'; calls = ['web']",
+    );
+    world.run(10);
+    assert!(world.ready("front").len() >= 3, "the old version still runs");
+    assert_eq!(heard_from(world, 9, &[]).0, PromiseState::Holding);
+    for task in world.tasks("front").iter().filter(|it| it.revision == 2) {
+        crate::turns::tell(world, task, false, 0);
+    }
     assert_eq!(heard_from(world, 9, &[]).0, PromiseState::AtRisk);
 }
 

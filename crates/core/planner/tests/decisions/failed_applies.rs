@@ -72,7 +72,8 @@ fn a_failed_apply_that_changed_only_the_count_leaves_no_deploy_to_undo() {
     let mut world = after_two_deploys();
     world.accept(&web("two").replace("replicas = 4", "replicas = 3"));
     ask(&mut world, "ci", failed(&[(Some(3), true)]));
-    assert_names_the_command(ask(&mut world, "ci", back(None)));
+    let outcome = ask(&mut world, "ci", back(None));
+    assert!(matches!(outcome, Outcome::Refused(it) if it.to_string().contains("web --to 2`")));
     assert_eq!(program(&world), "two");
 }
 
