@@ -66,6 +66,11 @@ impl RelayClocks {
         self.relays.is_empty() && !(-TOLERANCE..=BRIEF_STOP).contains(&since)
     }
 
+    /// Whether it is before the last record, which no stop can explain, and no relay has been heard yet.
+    pub fn has_gone_back(&self, own: FleetTime) -> bool {
+        self.is_in_doubt(own) && own.offset < self.held
+    }
+
     /// The server's `own` clock, unless the relays' outvote it.
     pub fn check(&mut self, now: Mono, own: FleetTime) -> FleetTime {
         self.relays.retain(|_, (_, heard)| now.since(*heard) < MEMORY);

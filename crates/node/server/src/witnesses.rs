@@ -115,7 +115,9 @@ impl Replica {
     fn memory(&self, ledger: &Ledger) -> Option<&Mutex<Memory>> {
         let secret = ledger.access().authority.as_ref()?;
         let open = || match Memory::open(secret.expose(), self.identity.name().as_str()) {
-            Ok(memory) => {
+            Ok(mut memory) => {
+                // By such a clock expired tokens would work again, so the server needs somebody else's word.
+                memory.found.take_if(|_| self.hub.has_clock_gone_back());
                 // A later epoch may be that of a backup which was only tried out here.
                 let mark = memory.found.filter(|it| it.epoch == ledger.version().epoch);
                 self.hub.witnesses().inquiry().handle_witness(memory.name.clone(), mark);

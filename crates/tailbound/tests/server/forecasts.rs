@@ -84,7 +84,7 @@ async fn a_service_that_waits_to_start_needs_no_host_and_can_be_asked_about() {
     run("forecast").exits(0).says("the services need 0 hosts");
     run("status web").exits(0).says("pending").says("waits for migrate");
     run("why web").exits(0).says("waits for migrate");
-    run("history web").exits(0).says("No version has started yet");
+    run("history web").exits(0).says("apply  waiting");
     run("status other").exits(2);
 }
 

@@ -31,6 +31,11 @@ impl Hub {
         self.shared.clock.lock().after(clock::now(), logged)
     }
 
+    /// See [`tailbound_feed::RelayClocks::has_gone_back`].
+    pub fn has_clock_gone_back(&self) -> bool {
+        self.shared.relay_clocks.lock().has_gone_back(read_clocks().1)
+    }
+
     /// Returns once most servers' clocks are known here, or they have had the time to answer.
     pub async fn consult_clocks(&self) {
         while self.shared.awaits_relays_clock() {
@@ -61,7 +66,7 @@ impl Shared {
     }
 
     /// Whether this is the only server, and has started with a clock that is far from its last record.
-    /// It serves nothing until a relay has come, so that relay's clock has its time from then.
+    /// If that clock has gone back it serves nothing until a relay has come, whose clock has its time from then.
     pub(super) fn awaits_relays_clock(&self) -> bool {
         let since = *self.first_relay.get().unwrap_or(&self.started);
         self.is_only_server.load(Relaxed)
