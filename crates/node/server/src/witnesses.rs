@@ -141,7 +141,7 @@ impl Replica {
         let Some(memory) = self.memory(&self.applied()) else { return };
         // The ledger is read under the lock, so that two callers cannot take the memory back.
         let (mut memory, ledger) = (memory.lock(), self.applied());
-        if *self.standing.borrow() == Standing::Trusted
+        if self.hub.witnesses().inquiry().standing() == Standing::Trusted
             && let Some(mark) = ledger.timeline().end(ledger.version().epoch)
         {
             memory.keep(mark);
@@ -151,6 +151,8 @@ impl Replica {
     fn update_standing(&self) {
         let now = self.hub.witnesses().inquiry().standing();
         let is_trusted = now == Standing::Trusted;
+        // Its machine must know an entry before any client has read it here.
+        self.remember();
         self.consensus.give_word(Word { is_trusted, recall: self.recall() });
         let changed = |old: &mut Standing| std::mem::replace(old, now.clone()) != now;
         if self.standing.send_if_modified(changed) && matches!(now, Standing::Refuted(..)) {
